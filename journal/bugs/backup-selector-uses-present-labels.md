@@ -9,12 +9,17 @@ Found by an independent, model-run test of backups. `--selector env=test` erased
 simpler, but erases the backups of a group that was relabelled from `test` to `prod`. A deletion leaves a backup whose copies do not both match, or whose group's
 labels match in only one region. The other commands then do not exit with 0.
 
-A name that was reused before 0.3.0 has no record, so the region's history decides. A first version took every later creation for a reuse, also that of a twin,
-and an independent, model-run test erased a relabelled twin's last copy with it. A creation now counts as a twin's if it is the region's first event after
-the backup's epoch, and precedes the seal. After a reuse, the backup's own spec estimates the labels, and a deletion never relies on that estimate.
+Independent, model-run tests then erased backups in three more ways.
 
-**Cost and limits.** A selector reads every group's backups. With `--region`, only that region's labels count. A region that was standby through both a
-deletion and a reuse before 0.3.0 has no trace of them, and matches the present labels.
+| Trigger | Cause | Fix |
+|---|---|---|
+| A twin's backup, after a relabelling | Any later creation in the history counted as a reuse of the name | Only a label of an earlier release consults the history, and a first creation before the seal is a twin's |
+| The name is reused before the standby has the deletion's snapshot | Labels were recorded only from that snapshot | Every later layout carries the last deletion's epochs and labels |
+| A name that 0.2.0 had reused is deleted after the upgrade | Every backup without a record took the labels of that deletion | An earlier release's labels are an estimate, and no deletion relies on one |
 
-**Tests.** `BackupLifecycleTest.recordsLabelsOfDeletedGroupInBothRegions`, `BackupRoutesTest.selects*` and `deletesNoBackupOfReusedNameBySelector`,
+**Cost and limits.** A selector reads every group's backups. With `--region`, only that region's labels count. `delete --selector` leaves the backups of earlier
+releases. The estimate can be wrong for the other commands: a region that was standby through a deletion and a reuse before 0.3.0 has no trace of them.
+
+**Tests.** `BackupLifecycleTest.recordsLabelsOfDeletedGroupInBothRegions`, `BackupRoutesTest.selects*` and `deletesNoBackupOfEarlierReleaseBySelector`,
+`BackupLifecycleTest.recordsDeletionsWhoseSnapshotsStandbySkips` and `doubtsLabelsOfDeletionThatStandDownAbandons`,
 `BackupChangeCommandsTest.doesNotTrustLabelsThatStandbyHasNotReceived`.

@@ -60,3 +60,14 @@ testPage('keeps the last copy if the other one is deleted while the dialog is op
   await waitForText(page, 'Refused: no_peer_copy');
   assert.deepEqual(await listSuccessTexts(page), []);
 });
+
+testPage('restores no twin of a group that the other region has created during a cut', 'backups', async (page) => {
+  await openBackup(page);
+  await cluster.runLocalCommand('link', 'cut');
+  const servers = [{ name: 'db', disks: [{ name: 'data', size: '16MiB' }] }];
+  await cluster.callApi('south', '/groups/apply', { groups: [{ name: 'taken', active_region: 'south', servers }] });
+  await findButton(page, 'Restore as new group…').click();
+  await page.getByLabel('Name of the new group').fill('taken');
+  await waitForText(page, 'Group taken exists in south.');
+  assert.ok(await findButton(page, 'Restore as new group').isDisabled());
+});

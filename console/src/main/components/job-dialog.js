@@ -73,7 +73,16 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const isNameMissing = needsName && newGroupName === '';
   /** @param {boolean} dryRun */
   const submitJobs = (dryRun) => Promise.all(scopes.map((scope) => submitJob(scope, dryRun)));
-  const check = useQuery(requestId, async () => (isNameMissing ? null : submitJobs(true)));
+  const check = useQuery(requestId, async () => {
+    if (isNameMissing) {
+      return null;
+    }
+    const [jobs] = await Promise.all([
+      submitJobs(true),
+      needsName && checkNameFreeInPeer(session, scopes[0].region, newGroupName),
+    ]);
+    return jobs;
+  });
   const submittedRequestId = useRef('');
   const checkedJobs = check.data ?? [];
   const acceptedCount = checkedJobs.flatMap((job) => job.results).filter(({ outcome }) => outcome === 'done').length;
@@ -182,6 +191,19 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       ),
     ),
   );
+}
+
+/**
+ * Throws if only the other region holds a group `name`, which `region` cannot learn during a cut. A recovery does not
+ * wait for a silent region.
+ * @param {import('../api/session.js').Session} session @param {string} region @param {string} name
+ */
+async function checkNameFreeInPeer(session, region, name) {
+  const groups = await Promise.all(session.clients.map((client) => client.findGroup(name).catch(() => null)));
+  const holders = groups.flatMap((group) => group?.region ?? []);
+  if (holders.length > 0 && !holders.includes(region)) {
+    throw new Error(`Group ${name} exists in ${holders[0]}. Choose another name.`);
+  }
 }
 
 /** @param {JobProposal} proposal @param {import('../api/session.js').Session} session @returns {JobScope[]} */

@@ -17,7 +17,7 @@ export function listHeldCopies(backup) {
 }
 
 /**
- * Returns whether a deletion could remove one copy of a backup and leave the other, or one that is crossing the link.
+ * Returns whether a deletion could remove one copy of a backup and leave the other, or one that is crossing the link or behind a cut.
  * @param {Schema<'JobView'>[]} jobs its dry run in each region
  */
 export function mayLeaveCopy(jobs) {
@@ -27,6 +27,9 @@ export function mayLeaveCopy(jobs) {
   const doneGroups = new Set(doneResults.map((result) => result.group));
   return results.some(
     ({ outcome, reason, group, backup_id: id }) =>
-      outcome !== 'done' && (reason === 'copy_in_progress' || (id ? doneIds.has(id) : doneGroups.has(group))),
+      outcome !== 'done' &&
+      (reason === 'copy_in_progress' ||
+        reason === 'peer_unreachable' ||
+        (id ? doneIds.has(id) : doneGroups.has(group))),
   );
 }

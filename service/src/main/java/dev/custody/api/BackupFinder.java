@@ -24,14 +24,6 @@ import java.util.stream.Stream;
 /** Resolves selections to the backups that this region stores. */
 record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
     BackupList listBackups(List<GroupFinder.FoundGroup> groups, Predicate<BackupView> filter, Duration timeout) {
-        return listBackups(groups, filter, timeout, true);
-    }
-
-    private BackupList listBackups(
-            List<GroupFinder.FoundGroup> groups,
-            Predicate<BackupView> filter,
-            Duration timeout,
-            boolean estimatesLabels) {
         Map<String, GroupReply.Detail> details = calls.readDetails(
                 groups.stream()
                         .filter(group ->
@@ -46,9 +38,8 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
         List<BackupView> backups = groupNames.stream()
                 .map(details::get)
                 .filter(Objects::nonNull)
-                .flatMap(detail ->
-                        describeBackups(calls.joinAllPages(detail), region.getName(), estimatesLabels).stream()
-                                .sorted(Comparator.comparingLong(BackupView::epoch)))
+                .flatMap(detail -> describeBackups(calls.joinAllPages(detail), region.getName()).stream()
+                        .sorted(Comparator.comparingLong(BackupView::epoch)))
                 .filter(filter)
                 .toList();
         return new BackupList(
@@ -59,7 +50,7 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
 
     /**
      * Returns a job's row for each selected backup, and a failed one for each group that did not answer and each match that is
-     * not confirmed. There may be none, because a client sends one selection to both regions. The empty job then keeps a retry from acting on later backups.
+     * not confirmed or, for a deletion, rests on estimated labels. There may be none, because a client sends one selection to both regions. The empty job then keeps a retry from acting on later backups.
      */
     List<JobDefinition.Group> resolveJobRows(JobAction action, BackupSelection selection) {
         Set<String> confirmedIds = selection.confirmedIds();
@@ -70,11 +61,13 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                 groups,
                 backup ->
                         selection.matchesBackup(backup) || (confirmedIds != null && confirmedIds.contains(backup.id())),
-                GroupCalls.COMMAND_TIMEOUT,
-                action != JobAction.DELETE_BACKUP);
+                GroupCalls.COMMAND_TIMEOUT);
+        boolean needsCertainLabels =
+                action == JobAction.DELETE_BACKUP && !selection.selector().isEmpty();
         return Stream.concat(
                         list.backups().stream()
-                                .map(backup -> confirmedIds != null && !confirmedIds.contains(backup.id())
+                                .map(backup -> (confirmedIds != null && !confirmedIds.contains(backup.id()))
+                                                || (needsCertainLabels && backup.groupLabelsEstimated())
                                         ? new JobDefinition.Group(backup.group(), null, 0, null, false, backup.id())
                                         : createRow(
                                                 backup,
@@ -93,29 +86,17 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
 
     /** {@code detail} must have all its pages. */
     static List<BackupView> describeBackups(GroupReply.Detail detail, String regionName) {
-        return describeBackups(detail, regionName, true);
-    }
-
-    /** Unless {@code estimatesLabels}, no selector matches a backup whose group's last labels were not recorded. */
-    private static List<BackupView> describeBackups(
-            GroupReply.Detail detail, String regionName, boolean estimatesLabels) {
         return detail.backups().stream()
-                .map(backup -> BackupView.describeBackup(
-                        backup, regionName, findGroupLabels(backup, detail, regionName, estimatesLabels)))
+                .map(backup -> BackupView.describeBackup(backup, regionName, findGroupLabels(backup, detail)))
                 .toList();
     }
 
-    private static Map<String, String> findGroupLabels(
-            Backup backup, GroupReply.Detail detail, String regionName, boolean estimatesLabels) {
-        if (backup.deletedGroup() != null) {
-            return backup.deletedGroup().labels();
-        }
-        // Releases before 0.3.0 recorded no labels at a deletion.
-        if (backup.cause() == Backup.Cause.DELETE_GROUP) {
+    private static Map<String, String> findGroupLabels(Backup backup, GroupReply.Detail detail) {
+        if (backup.cause() == Backup.Cause.DELETE_GROUP || (!backup.tracksDeletion() && isNameReused(backup, detail))) {
             return backup.spec().labels();
         }
-        if (isNameReused(backup, detail, regionName)) {
-            return estimatesLabels ? backup.spec().labels() : Map.of();
+        if (backup.deletedGroup() != null) {
+            return backup.deletedGroup().labels();
         }
         if (detail.spec() != null) {
             return detail.spec().labels();
@@ -128,20 +109,23 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                 .labels();
     }
 
-    /** Returns whether this region's history shows that the backup's group was deleted, and its name created again. */
-    private static boolean isNameReused(Backup backup, GroupReply.Detail detail, String regionName) {
+    /** Returns whether this region's history shows a reuse of the group's name that precedes any recorded deletion. */
+    private static boolean isNameReused(Backup backup, GroupReply.Detail detail) {
+        long maxEpoch = backup.deletedGroup() == null
+                ? Long.MAX_VALUE
+                : backup.deletedGroup().epoch();
         List<GroupReply.HistoryEvent> laterEvents = detail.history().stream()
-                .filter(event -> event.epoch() > backup.epoch())
+                .filter(event -> event.epoch() > backup.epoch() && event.epoch() <= maxEpoch)
                 .toList();
-        // A first event can be the creation of a twin, the other side of the split that the backup has lost.
-        boolean mayStartWithTwin = !laterEvents.isEmpty()
-                && (laterEvents.getFirst().timeMillis() <= backup.sealTimeMillis()
-                        || (backup.changeList() != null && !backup.region().equals(regionName)));
+        // A first event before the seal can be the creation of a twin, the other side of the split that the backup has
+        // lost.
+        boolean mayStartWithTwin =
+                !laterEvents.isEmpty() && laterEvents.getFirst().timeMillis() <= backup.sealTimeMillis();
+        boolean isNameInUse = backup.deletedGroup() == null && !detail.status().deleted();
         return laterEvents.stream()
                 .skip(mayStartWithTwin ? 1 : 0)
-                .anyMatch(event -> event.action().equals("create")
-                        || (event.action().equals("delete_group")
-                                && !detail.status().deleted()));
+                .anyMatch(event ->
+                        event.action().equals("create") || (event.action().equals("delete_group") && isNameInUse));
     }
 
     private static JobDefinition.Group createRow(BackupView backup, GroupReply.Status status) {

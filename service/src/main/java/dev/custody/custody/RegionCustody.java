@@ -49,7 +49,7 @@ public record RegionCustody(
                 findHighestEpoch() + UNSEEN_EPOCH_MARGIN);
     }
 
-    private long findHighestEpoch() {
+    public long findHighestEpoch() {
         long peerEpoch = peer == null ? 0 : Math.max(peer.custody().epoch(), peer.epochFloor());
         return Math.max(Math.max(current.epoch(), epochFloor), peerEpoch);
     }

@@ -15,10 +15,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * A group's spec with its disk numbers, which are the indexes of {@code diskNames}. A spec change only appends to them,
  * so a disk keeps its block addresses.
+ *
+ * @param lastDeletion the latest deletion of a group of this name. A standby can skip that deletion's own snapshot
  */
 public record Layout(
         @Wire(1) @Stored("spec") GroupSpec spec,
-        @Wire(2) @Stored("diskNames") List<String> diskNames) {
+        @Wire(2) @Stored("diskNames") List<String> diskNames,
+        @Wire(3) @Stored("lastDeletion") @Nullable Deletion lastDeletion) {
+    /** The deleted group had the epochs above {@code previousEpoch}, up to {@code epoch}. */
+    public record Deletion(
+            @Wire(1) @Stored("previousEpoch") long previousEpoch,
+            @Wire(2) @Stored("epoch") long epoch,
+            @Wire(3) @Stored("labels") Map<String, String> labels) {}
+
+    public Layout(GroupSpec spec, List<String> diskNames) {
+        this(spec, diskNames, null);
+    }
+
     public static Layout create(GroupSpec spec) {
         return new Layout(spec, List.of()).withSpec(spec);
     }
@@ -26,7 +39,16 @@ public record Layout(
     public Layout withSpec(GroupSpec newSpec) {
         Stream<String> newNames = newSpec.listDisks().stream().map(DiskSpec::name);
         return new Layout(
-                newSpec, Stream.concat(diskNames.stream(), newNames).distinct().toList());
+                newSpec, Stream.concat(diskNames.stream(), newNames).distinct().toList(), lastDeletion);
+    }
+
+    public Layout withLastDeletion(@Nullable Deletion deletion) {
+        return new Layout(spec, diskNames, deletion);
+    }
+
+    /** Returns the epoch of {@link #lastDeletion}, or 0. */
+    public long getDeletionEpoch() {
+        return lastDeletion == null ? 0 : lastDeletion.epoch();
     }
 
     public @Nullable DiskSpec findDisk(String diskName) {

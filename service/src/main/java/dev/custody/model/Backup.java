@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasForkSpec whether {@code spec} is known to equal the fork's; false in the labels of releases before 0.3.0
  * @param deletedGroup null until the backup's group is deleted
  * @param changeList that of this region's copy; null in the labels of releases before 0.3.0
+ * @param tracksDeletion whether {@code deletedGroup} is sure to be set; false in the labels of releases before 0.3.0
  */
 public record Backup(
         @Wire(1) @Stored("id") String id,
@@ -40,11 +41,20 @@ public record Backup(
         @Wire(17) @Stored("lostRanges") List<LostRange> lostRanges,
         @Wire(18) @Stored("hasForkSpec") boolean hasForkSpec,
         @Wire(19) @Stored("deletedGroup") @Nullable DeletedGroup deletedGroup,
-        @Wire(20) @Stored("changeList") @Nullable ChangeList changeList) {
+        @Wire(20) @Stored("changeList") @Nullable ChangeList changeList,
+        @Wire(21) @Stored("tracksDeletion") boolean tracksDeletion) {
     public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
 
-    /** The labels that a group had at its deletion. A later group of the same name has its own. */
-    public record DeletedGroup(@Wire(1) @Stored("labels") Map<String, String> labels) {}
+    /**
+     * The labels that a group had at its deletion. A later group of the same name has its own.
+     *
+     * @param epoch the highest that the deleted group is known to have had
+     * @param estimated whether the group may have had other labels
+     */
+    public record DeletedGroup(
+            @Wire(1) @Stored("labels") Map<String, String> labels,
+            @Wire(2) @Stored("epoch") long epoch,
+            @Wire(3) @Stored("estimated") boolean estimated) {}
 
     public Backup {
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
@@ -86,7 +96,8 @@ public record Backup(
                 List.of(),
                 false,
                 null,
-                null);
+                null,
+                false);
     }
 
     /** How closely a region can list the ranges that the backup has changed, most precise first. None omits one. */
@@ -133,6 +144,11 @@ public record Backup(
         return (cause == Cause.STAND_DOWN || cause == Cause.PEER_BRANCH) && divergedBytes == 0 && hasForkSpec;
     }
 
+    /** Returns whether the backup's group may have, or have last had, other labels than those that its region finds. */
+    public boolean hasEstimatedGroupLabels() {
+        return cause != Cause.DELETE_GROUP && (!tracksDeletion || (deletedGroup != null && deletedGroup.estimated()));
+    }
+
     public boolean hasExpired(long nowMillis) {
         Long expiryTimeMillis = findExpiryTimeMillis();
         return expiryTimeMillis != null && nowMillis >= expiryTimeMillis;
@@ -175,7 +191,8 @@ public record Backup(
                 newLostRanges,
                 hasForkSpec,
                 newDeletedGroup,
-                newChangeList);
+                newChangeList,
+                tracksDeletion);
     }
 
     public Backup withLostRanges(List<LostRange> newLostRanges) {

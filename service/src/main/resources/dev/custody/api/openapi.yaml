@@ -755,6 +755,9 @@ components:
           description: The labels that the backup's group has now, or had when it was deleted. A selector matches these
           type: object
           additionalProperties: {type: string}
+        group_labels_estimated:
+          description: Whether the group's last labels were not recorded. A selector then never deletes the backup
+          type: boolean
         change_list:
           description: How closely this copy lists the backup's changes. A superset also holds the other side's ranges
           type: string

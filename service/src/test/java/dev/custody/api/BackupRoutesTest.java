@@ -151,8 +151,8 @@ class BackupRoutesTest {
 
     @Test
     void selectsBackupOfDeletedGroupByItsLastLabels() {
-        group.backups =
-                List.of(group.backups.getFirst().withDeletedGroup(new Backup.DeletedGroup(Map.of("id", "deleted"))));
+        group.backups = List.of(
+                group.backups.getFirst().withDeletedGroup(new Backup.DeletedGroup(Map.of("id", "deleted"), 2, false)));
 
         assertThat(countSelectedBackups("deleted")).containsOnly(1);
         assertThat(countSelectedBackups("orders.v2")).containsOnly(0);
@@ -186,18 +186,28 @@ class BackupRoutesTest {
         assertThat(countSelectedBackups("relabelled")).containsOnly(1);
     }
 
-    /** The group was deleted before 0.3.0, so its last labels are unknown. */
-    @ParameterizedTest
-    @ValueSource(strings = {"create", "takeover create", "takeover delete_group"})
-    void deletesNoBackupOfReusedNameBySelector(String laterActions) {
-        long timeMillis = group.backups.getFirst().sealTimeMillis() + 1;
-        group.history = Stream.of(laterActions.split(" "))
-                .map(action -> new GroupReply.HistoryEvent(action, 2, timeMillis, "", ""))
-                .toList();
+    /** The name may have been reused before 0.3.0, and this region may have no trace of that. */
+    @Test
+    void deletesNoBackupOfEarlierReleaseBySelector() {
         String request = BULK_JOB.formatted("delete_backup", "{'selector': {'id': 'orders.v2'}}");
 
-        assertThat(api.post("/v1/jobs", request, JobView.class).results()).isEmpty();
+        assertThat(api.post("/v1/jobs", request, JobView.class).results())
+                .extracting(JobView.Result::outcome)
+                .containsExactly(Outcome.FAILED);
+    }
+
+    /** The deletion that 0.3.0 has recorded is that of a later group. */
+    @ParameterizedTest
+    @ValueSource(strings = {"create", "takeover create"})
+    void selectsEarlierReleasesBackupOfReusedNameByItsOwnLabels(String laterActions) {
+        Backup backup = group.backups.getFirst();
+        group.backups = List.of(backup.withDeletedGroup(new Backup.DeletedGroup(Map.of("id", "later"), 2, false)));
+        group.history = Stream.of(laterActions.split(" "))
+                .map(action -> new GroupReply.HistoryEvent(action, 2, backup.sealTimeMillis() + 1, "", ""))
+                .toList();
+
         assertThat(countSelectedBackups("orders.v2")).containsOnly(1);
+        assertThat(countSelectedBackups("later")).containsOnly(0);
     }
 
     @Test

@@ -264,8 +264,49 @@ final class BackupLifecycleTest {
         for (Site site : List.of(fixture.north, south)) {
             assertThat(site.awaitDetail(GROUP_NAME).backups())
                     .extracting(Backup::deletedGroup)
-                    .containsOnly(new Backup.DeletedGroup(Map.of("env", "prod")));
+                    .containsOnly(new Backup.DeletedGroup(Map.of("env", "prod"), 2, false));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void recordsDeletionsWhoseSnapshotsStandbySkips(int deletionCount) {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        Site south = fixture.south;
+        GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
+        fixture.pair.link.setDropFilter(MirrorMessage.DeltaChunk.class::isInstance);
+        BackupFixture.applySpec(south, replaceLabels(spec, "prod"));
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        for (int deletionIndex = 0; deletionIndex < deletionCount; deletionIndex++) {
+            BackupFixture.startJob(south, JobAction.DELETE_GROUP, JobTarget.PURGE);
+            fixture.pair.awaitStatus(south, GroupReply.Status::deleted);
+            BackupFixture.applySpec(south, replaceLabels(spec, "test"));
+        }
+        fixture.pair.link.setDropFilter(_ -> false);
+        fixture.pair.awaitMirrored(south, GROUP_NAME);
+
+        Backup label = findLabel(fixture.north, fixture.backupId);
+        assertThat(label.deletedGroup()).isNotNull();
+        assertThat(label.deletedGroup().labels()).isEqualTo(deletionCount == 1 ? Map.of("env", "prod") : spec.labels());
+        assertThat(label.hasEstimatedGroupLabels()).isEqualTo(deletionCount > 1);
+    }
+
+    @Test
+    void doubtsLabelsOfDeletionThatStandDownAbandons() {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        Site south = fixture.south;
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.link.setDropFilter(MirrorMessage.DeltaChunk.class::isInstance);
+        BackupFixture.startJob(south, JobAction.DELETE_GROUP, JobTarget.PURGE);
+        fixture.pair.awaitStatus(south, GroupReply.Status::deleted);
+        fixture.north.forceTakeover(GROUP_NAME);
+        fixture.pair.awaitStatus(south, GroupReply.Status::splitBrainRisk);
+        fixture.pair.link.setDropFilter(_ -> false);
+
+        completeJob(south, JobAction.RESYNC, JobTarget.NONE);
+
+        assertThat(findLabel(south, fixture.backupId).hasEstimatedGroupLabels()).isTrue();
     }
 
     private static GroupSpec replaceLabels(GroupSpec spec, String environment) {

@@ -92,7 +92,7 @@ final class BackupDeleteCommand extends BulkBackupCommand {
         if (preview.listDeletableIds().isEmpty()) {
             throw new CommandException(
                     ExitCode.INCOMPLETE,
-                    "nothing was deleted: a copy of backup %s did not answer, or does not match the selection. Repeat the command later, or choose the copies to delete with --region"
+                    "nothing was deleted: a copy of backup %s did not answer, or is not known to match the selection. Repeat the command later, select the backup by its ID, or choose the copies to delete with --region"
                             .formatted(NameLists.abbreviateNames(List.copyOf(matches.ids()))));
         }
         return preview;

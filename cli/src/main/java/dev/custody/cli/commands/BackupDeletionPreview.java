@@ -35,8 +35,10 @@ record BackupDeletionPreview(RegionResponses<JobView> jobs, BackupListing copies
                 .filter(backupId -> !skippedGroups.contains(Names.findGroupOfBackup(backupId)))
                 .collect(toCollection(TreeSet::new));
         jobs.responses().forEach((regionName, job) -> {
-            Set<String> selectedIds =
-                    job.results().stream().map(JobView.Result::backupId).collect(toSet());
+            Set<String> selectedIds = job.results().stream()
+                    .filter(row -> row.outcome() != Outcome.FAILED)
+                    .map(JobView.Result::backupId)
+                    .collect(toSet());
             copies.backups().stream()
                     .filter(copy -> copy.storedIn().equals(regionName) && !selectedIds.contains(copy.id()))
                     .map(BackupView::id)

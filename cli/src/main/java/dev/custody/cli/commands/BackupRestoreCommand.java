@@ -11,10 +11,13 @@ import dev.custody.cli.client.JobRunner;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.LostRange;
+import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +84,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
                     GroupSelection.selectNames(List.of(getGroupName())),
                     force,
                     new JobTarget(backupId, destination.newGroup, startServers));
-            ApiClient holder = chooseRegion(candidates, () -> findBestHolder(candidates));
+            ApiClient holder = chooseRegion(candidates, () -> checkNameFreeInPeer(cluster, findBestHolder(candidates)));
             return runRestore(holder, order);
         }
         if (startServers) {
@@ -116,6 +119,19 @@ final class BackupRestoreCommand extends BackupJobCommand {
                             side.checkUnchanged(candidates);
                             return restore.getAsInt();
                         }));
+    }
+
+    /** Returns {@code holder}, which cannot learn during a cut that the other region has created the new group's name. */
+    private ApiClient checkNameFreeInPeer(ClusterClient cluster, ApiClient holder) {
+        String name = Names.checkNewGroupName(Objects.requireNonNull(destination.newGroup));
+        Set<String> regionNames = RestoreSide.readStatuses(cluster, name).keySet();
+        if (!regionNames.isEmpty() && !regionNames.contains(holder.getRegionName())) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "refused (group_exists): group %s exists in %s. Next: choose another name"
+                            .formatted(name, regionNames.iterator().next()));
+        }
+        return holder;
     }
 
     private void confirmRestore(ApiClient region) {

@@ -60,7 +60,8 @@ record RestoreSide(String groupName, @Nullable String regionName, long epoch) {
                                 && side.getValue().epoch() > epoch);
     }
 
-    private static Map<String, GroupView.Status> readStatuses(ClusterClient cluster, String groupName) {
+    /** Omits a region that does not answer, or in which the group is absent or deleted. */
+    static Map<String, GroupView.Status> readStatuses(ClusterClient cluster, String groupName) {
         Map<String, GroupView.Status> statuses = new LinkedHashMap<>();
         cluster.queryGroups(GroupSelection.selectNames(List.of(groupName)))
                 .source()

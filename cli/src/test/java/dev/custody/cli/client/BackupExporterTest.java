@@ -83,6 +83,7 @@ class BackupExporterTest {
                         List.of(),
                         false,
                         Map.of(),
+                        false,
                         Backup.ChangeList.EXACT));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();

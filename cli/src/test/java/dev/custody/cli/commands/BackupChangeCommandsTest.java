@@ -239,6 +239,20 @@ class BackupChangeCommandsTest {
     }
 
     @Test
+    void restoresNoTwinOfGroupInOtherRegion() {
+        cluster.setGroups(List.of(), List.of(createGroup(CustodyState.ACTIVE, 2)));
+
+        assertRefusal("backup restore --as-group orders --region north " + BACKUP_ID, ExitCode.REFUSED);
+    }
+
+    @Test
+    void deletesNothingWhoseLabelsOneRegionOnlyEstimates() {
+        answerJobs(cluster.south, new JobView.Result("orders", Outcome.FAILED, null, BACKUP_ID, 0L, "estimated"));
+
+        assertRefusal("backup delete --yes --selector env=test", ExitCode.INCOMPLETE);
+    }
+
+    @Test
     void restoresNewGroupFromIntactCopy() {
         storeCopy(cluster.north, ApiSamples.createBackup(BACKUP_ID, "north").withLostRanges(LOST_RANGES));
         String command = "backup restore --as-group recovered " + BACKUP_ID;

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedIn the region that holds this backup or copy; {@code region} is the one whose writes it keeps
  * @param empty see {@link Backup#equalsFork}
  * @param groupLabels the labels that the backup's group has now, or had when it was deleted
+ * @param groupLabelsEstimated see {@link Backup#hasEstimatedGroupLabels}
  * @param spec the group at the seal; {@link GroupSpec#listDisks} lists the backup's disks
  */
 public record BackupView(
@@ -41,6 +42,7 @@ public record BackupView(
         List<LostRange> lostRanges,
         boolean empty,
         Map<String, String> groupLabels,
+        boolean groupLabelsEstimated,
         Backup.ChangeList changeList) {
     /** Orders a backup's copies for reading: by their known losses, and then the original first. */
     public static final Comparator<BackupView> PREFERRED_FIRST = Comparator.comparingLong((BackupView copy) ->
@@ -75,6 +77,7 @@ public record BackupView(
                 newLostRanges,
                 empty,
                 groupLabels,
+                groupLabelsEstimated,
                 changeList);
     }
 
@@ -101,6 +104,7 @@ public record BackupView(
                 backup.lostRanges(),
                 backup.equalsFork(),
                 groupLabels,
+                backup.hasEstimatedGroupLabels(),
                 backup.resolveChangeList());
     }
 }

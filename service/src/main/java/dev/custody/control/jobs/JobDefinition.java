@@ -25,7 +25,7 @@ public record JobDefinition(
     /**
      * The group's status at submission.
      *
-     * @param epoch null if its primary did not answer, or if {@code backupId} was selected but not confirmed
+     * @param epoch null if its primary did not answer, or if {@code backupId} was selected but must not be changed
      * @param planned null unless the job applies a plan
      * @param mayRunServers false only if the group was known to have no running managed server
      * @param backupId null unless the job selects backups. It then has one entry for each, and those of one group are adjacent

@@ -3,6 +3,7 @@ package dev.custody.group.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.mirror.SnapshotChain.Retained;
@@ -132,11 +133,11 @@ public final class BackupCopies {
                 .toList();
     }
 
-    void recordGroupDeletion(Backup.DeletedGroup group) {
+    void recordGroupDeletion(Layout.Deletion deletion) {
         if (incoming != null) {
             incoming = new Incoming(
                     incoming.copyId(),
-                    incoming.backup().withDeletedGroup(group),
+                    incoming.backup().withDeletion(deletion),
                     incoming.endAddress(),
                     incoming.timeMillis(),
                     incoming.automatic());

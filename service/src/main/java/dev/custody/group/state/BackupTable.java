@@ -121,8 +121,13 @@ public final class BackupTable {
         holdSourcesByBackupId.put(backupId, HoldSource.PEER);
     }
 
-    void recordGroupDeletion(Backup.DeletedGroup group) {
-        backups.replaceAll((_, backup) -> backup.withDeletedGroup(group));
+    void recordGroupDeletion(Layout.Deletion deletion) {
+        backups.replaceAll((_, backup) -> backup.withDeletion(deletion));
+    }
+
+    /** A stand-down abandons this region's history after {@code epoch}, so a group that it deleted there may live on. */
+    void doubtDeletionsAfter(long epoch) {
+        backups.replaceAll((_, backup) -> backup.withDeletionInDoubtAfter(epoch));
     }
 
     void collectLayerIds(Set<Long> layerIds) {

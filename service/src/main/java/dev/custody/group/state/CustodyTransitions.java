@@ -86,7 +86,8 @@ record CustodyTransitions(
     }
 
     RegionCustody applyCreation(Layout layout, long epoch, UUID takeoverId, long timeMillis) {
-        chain.replaceHead(logIndex, chain.getNewest().layerId(), layout, timeMillis, editor);
+        chain.replaceHead(
+                logIndex, chain.getNewest().layerId(), layout.withLastDeletion(findLastDeletion()), timeMillis, editor);
         return custody.create(epoch, takeoverId);
     }
 
@@ -97,15 +98,15 @@ record CustodyTransitions(
     }
 
     RegionCustody applyDeletion(GroupCommand.DeleteGroup deletion) {
-        GroupSpec spec =
-                requireNonNull(chain.getLayout(), "an active group has a spec").spec();
+        Layout layout = requireNonNull(chain.getLayout(), "an active group has a spec");
+        GroupSpec spec = layout.spec();
         if (deletion.request().result().backupId() != null) {
             backups.addBackup(StoredBackup.captureDeletedHead(chain, custody, deletion));
         }
         chain.replaceHead(
                 logIndex,
                 chain.getNewest().layerId(),
-                Layout.create(spec.withServers(spec.name(), List.of())),
+                Layout.create(spec.withServers(spec.name(), List.of())).withLastDeletion(describeDeletion(layout)),
                 deletion.request().timeMillis(),
                 editor);
         editor.writeBlocks(logIndex);
@@ -132,7 +133,12 @@ record CustodyTransitions(
         StoredBackup backup = requireNonNull(backups.findBackup(restore.backupId()));
         requests.putEntry(request);
         backups.addBackup(StoredBackup.captureReplacedHead(chain, custody, restore, backup.layerId()));
-        chain.replaceHead(logIndex, backup.layerId(), backup.layout(), request.timeMillis(), editor);
+        chain.replaceHead(
+                logIndex,
+                backup.layerId(),
+                backup.layout().withLastDeletion(findLastDeletion()),
+                request.timeMillis(),
+                editor);
         return custody.restart(request.result().epoch(), restore.takeoverId(), request.requestId());
     }
 
@@ -160,11 +166,31 @@ record CustodyTransitions(
         } else {
             chain.resetTo(fork);
         }
+        Layout layout = chain.getLayout();
+        backups.doubtDeletionsAfter(layout == null ? 0 : layout.getDeletionEpoch());
         if (seal.copyId() != null) {
             Retained base = Objects.requireNonNullElse(history.findBranchBase(custody.peer()), fork);
             copies.queueAutomaticCopy(demotion.backupId(), seal.copyId(), base, history);
         }
         return endResyncAtFinalSnapshot(custody.follow(demotion.peerEpoch(), true));
+    }
+
+    /** A release before 0.3.0 recorded no deletion in a deleted group's layout. */
+    private Layout.@Nullable Deletion findLastDeletion() {
+        Layout layout = chain.getLayout();
+        if (layout == null) {
+            return null;
+        }
+        return layout.lastDeletion() == null && layout.spec().describesDeletedGroup()
+                ? describeDeletion(layout)
+                : layout.lastDeletion();
+    }
+
+    private Layout.Deletion describeDeletion(Layout layout) {
+        return new Layout.Deletion(
+                layout.getDeletionEpoch(),
+                custody.findHighestEpoch(),
+                layout.spec().labels());
     }
 
     private void keepHeadAsBackup(

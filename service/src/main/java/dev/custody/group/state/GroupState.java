@@ -12,7 +12,6 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.mirror.SnapshotChain.Retained;
-import dev.custody.model.Backup;
 import dev.custody.model.Cbor;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Stored;
@@ -319,9 +318,10 @@ public final class GroupState {
         long previousActiveSinceEpoch = custody.activeSinceEpoch();
         Layout previousLayout = chain.getLayout();
         applyCommand(index, command, editor);
-        if (!Objects.equals(previousLayout, chain.getLayout())) {
-            recordGroupDeletion(previousLayout);
-            recordGroupDeletion(chain.getLayout());
+        if (!Objects.equals(previousLayout, chain.getLayout())
+                || command instanceof GroupCommand.BeginIncomingCopy
+                || command instanceof GroupCommand.KeepBranch) {
+            recordGroupDeletion();
         }
         if (strictPolicy.updateSuspension(command, this)) {
             enforcing = false;
@@ -345,12 +345,11 @@ public final class GroupState {
         return enforcing || isStrictPolicyInEffect();
     }
 
-    /** The layout before a change counts too, for the backups that arrived while the group was deleted. */
-    private void recordGroupDeletion(@Nullable Layout layout) {
-        if (layout != null && layout.spec().describesDeletedGroup()) {
-            var group = new Backup.DeletedGroup(layout.spec().labels());
-            backups.recordGroupDeletion(group);
-            copies.recordGroupDeletion(group);
+    private void recordGroupDeletion() {
+        Layout layout = chain.getLayout();
+        if (layout != null && layout.lastDeletion() != null) {
+            backups.recordGroupDeletion(layout.lastDeletion());
+            copies.recordGroupDeletion(layout.lastDeletion());
         }
     }
 

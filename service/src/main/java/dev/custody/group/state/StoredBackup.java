@@ -13,6 +13,7 @@ import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,8 @@ public record StoredBackup(
                 List.of(),
                 hasSpec(fork, layout.spec()),
                 null,
-                Backup.ChangeList.EXACT);
+                Backup.ChangeList.EXACT,
+                true);
         List<String> forkDiskNames = fork.snapshot().findOtherDiskOrder(layout);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId(), forkDiskNames);
     }
@@ -113,7 +115,8 @@ public record StoredBackup(
                 List.of(),
                 hasSpec(fork, layout.spec()),
                 null,
-                Backup.ChangeList.EXACT);
+                Backup.ChangeList.EXACT,
+                true);
         return new StoredBackup(
                 label, layout, newest.layerId(), fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
     }
@@ -123,9 +126,24 @@ public record StoredBackup(
         return snapshotLayout != null && snapshotLayout.spec().equals(spec);
     }
 
-    /** Changes nothing if the backup belongs to a group of this name that was deleted earlier. */
-    StoredBackup withDeletedGroup(Backup.DeletedGroup group) {
-        return label.deletedGroup() != null ? this : withLabel(label.withDeletedGroup(group));
+    /** If this region has skipped the deletion before {@code deletion}, only the backup's own spec has that group's labels. */
+    StoredBackup withDeletion(Layout.Deletion deletion) {
+        Backup.DeletedGroup known = label.deletedGroup();
+        if (label.epoch() <= deletion.previousEpoch()) {
+            return known != null ? this : withDeletedGroup(label.spec().labels(), deletion.previousEpoch(), true);
+        }
+        return label.epoch() <= deletion.epoch() && (known == null || known.estimated())
+                ? withDeletedGroup(deletion.labels(), deletion.epoch(), false)
+                : this;
+    }
+
+    StoredBackup withDeletionInDoubtAfter(long epoch) {
+        Backup.DeletedGroup known = label.deletedGroup();
+        return known != null && known.epoch() > epoch ? withDeletedGroup(known.labels(), known.epoch(), true) : this;
+    }
+
+    private StoredBackup withDeletedGroup(Map<String, String> labels, long epoch, boolean estimated) {
+        return withLabel(label.withDeletedGroup(new Backup.DeletedGroup(labels, epoch, estimated)));
     }
 
     public StoredBackup withSizes(long divergedBytes, @Nullable Long differingBytes) {
