@@ -61,9 +61,20 @@ testPage('keeps the last copy if the other one is deleted while the dialog is op
   assert.deepEqual(await listSuccessTexts(page), []);
 });
 
+testPage('restores nothing in place that the other region takes over under the dialog', 'backups', async (page) => {
+  await cluster.runCommand('failover', 'orders', '--to', 'north', '--yes');
+  await openBackup(page);
+  await findButton(page, 'Restore in place…').click();
+  await waitForText(page, 'north would accept this');
+  await cluster.splitGroups(['orders']);
+  await page.getByLabel('Type orders to confirm').fill('orders');
+  await findButton(page, 'Restore in place').click();
+  await waitForText(page, 'south has taken orders over.');
+  assert.equal((await cluster.listBackupCopies()).length, 1);
+});
+
 testPage('restores no twin of a group that the other region has created during a cut', 'backups', async (page) => {
   await openBackup(page);
-  await cluster.runLocalCommand('link', 'cut');
   const servers = [{ name: 'db', disks: [{ name: 'data', size: '16MiB' }] }];
   await cluster.callApi('south', '/groups/apply', { groups: [{ name: 'taken', active_region: 'south', servers }] });
   await findButton(page, 'Restore as new group…').click();

@@ -1,6 +1,7 @@
 import { h } from 'preact';
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
 import { useOperation, useQuery } from '../api/hooks.js';
+import { checkNameFreeInPeer, readUnsupersededEpoch } from '../api/restore-checks.js';
 import { getClient } from '../api/session.js';
 import { mayLeaveCopy } from '../model/backups.js';
 import { formatCount } from '../model/format.js';
@@ -49,6 +50,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const regionText = scopes.map((scope) => scope.region).join(' and ');
   const needsName = proposal.action === 'restore_as_group';
   const deletesAllCopies = 'backups' in proposal && proposal.action === 'delete_backup';
+  /** The epoch that the last check of a restore in place has seen. */
+  const checkedEpoch = useRef(/** @type {number | null} */ (null));
 
   /** @param {JobScope} scope @param {boolean} dryRun */
   const submitJob = ({ region, names }, dryRun) =>
@@ -68,6 +71,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         restore_request_id: null,
         backup_in_peer: false,
       },
+      ...(proposal.action === 'restore_in_place' &&
+        !dryRun && { confirmed_groups: { [names[0]]: checkedEpoch.current } }),
       dry_run: dryRun,
     });
   const isNameMissing = needsName && newGroupName === '';
@@ -77,10 +82,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
     if (isNameMissing) {
       return null;
     }
-    const [jobs] = await Promise.all([
-      submitJobs(true),
-      needsName && checkNameFreeInPeer(session, scopes[0].region, newGroupName),
-    ]);
+    const [jobs, epoch] = await Promise.all([submitJobs(true), checkRestore()]);
+    checkedEpoch.current = epoch;
     return jobs;
   });
   const submittedRequestId = useRef('');
@@ -107,9 +110,28 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
     return conditions.find(([isBlocking]) => isBlocking)?.[1] ?? null;
   }
 
+  /** Throws if the other region rules out a restore. Returns the epoch for one in place, and otherwise null. */
+  async function checkRestore() {
+    const [{ region, names }] = scopes;
+    if (needsName) {
+      await checkNameFreeInPeer(session, region, newGroupName);
+    }
+    return proposal.action === 'restore_in_place' ? readUnsupersededEpoch(session, region, names[0]) : null;
+  }
+
+  async function passesCheckAgain() {
+    if (deletesAllCopies) {
+      return !mayLeaveCopy(await submitJobs(true));
+    }
+    return checkRestore().then(
+      () => true,
+      () => false,
+    );
+  }
+
   async function runJob() {
     // The check may be minutes old, and the regions cannot ask each other while the link is down.
-    if (deletesAllCopies && submittedRequestId.current !== requestId && mayLeaveCopy(await submitJobs(true))) {
+    if (submittedRequestId.current !== requestId && !(await passesCheckAgain())) {
       setCheckCount(checkCount + 1);
       return;
     }
@@ -191,19 +213,6 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       ),
     ),
   );
-}
-
-/**
- * Throws if only the other region holds a group `name`, which `region` cannot learn during a cut. A recovery does not
- * wait for a silent region.
- * @param {import('../api/session.js').Session} session @param {string} region @param {string} name
- */
-async function checkNameFreeInPeer(session, region, name) {
-  const groups = await Promise.all(session.clients.map((client) => client.findGroup(name).catch(() => null)));
-  const holders = groups.flatMap((group) => group?.region ?? []);
-  if (holders.length > 0 && !holders.includes(region)) {
-    throw new Error(`Group ${name} exists in ${holders[0]}. Choose another name.`);
-  }
 }
 
 /** @param {JobProposal} proposal @param {import('../api/session.js').Session} session @returns {JobScope[]} */
