@@ -12,12 +12,15 @@ import java.util.UUID;
  * @param deletingIds the backups that the sender is deleting, or has just deleted, as part of a deletion in both regions
  * @param formerBranchIds the snapshots of resolved splits that the sender keeps until a second copy replaces them
  * @param allCopiesHolds by backup ID, the holds that the sender was told to apply to all copies
+ * @param damagedIds the backups of which the sender is known to have lost blocks
  */
 public record BackupUsage(
         @Wire(1) List<String> heldIds,
         @Wire(2) List<String> usedIds,
         @Wire(3) List<String> deletingIds,
         @Wire(4) List<UUID> formerBranchIds,
-        @Wire(5) Map<String, Boolean> allCopiesHolds) {
-    public static final BackupUsage NONE = new BackupUsage(List.of(), List.of(), List.of(), List.of(), Map.of());
+        @Wire(5) Map<String, Boolean> allCopiesHolds,
+        @Wire(6) List<String> damagedIds) {
+    public static final BackupUsage NONE =
+            new BackupUsage(List.of(), List.of(), List.of(), List.of(), Map.of(), List.of());
 }

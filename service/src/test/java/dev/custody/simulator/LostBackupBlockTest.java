@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two adjacent blocks of north's backup are damaged on its replicas. */
@@ -118,6 +119,30 @@ final class LostBackupBlockTest {
         assertThat(completeJob(south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup())
                         .message())
                 .contains(LOST_RANGE.formatRange());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void predictsKnownLossInDryRunOfCopy(boolean hasIntactCopy) {
+        if (hasIntactCopy) {
+            completeJob(north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        }
+        damageBlocks(north.region().listNodes());
+        north.awaitReply(
+                GROUP_NAME, new GroupRequest.ReadAllocated(attachDisk(north, GROUP_NAME, fixture.backupId), 0));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        for (Site source : List.of(north, south)) {
+            GroupReply.Status status = source.awaitStatus(GROUP_NAME);
+            var attempt = new GroupRequest.Attempt(
+                    "dry", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
+            var dryRun = new GroupRequest.Change(attempt, JobAction.COPY_BACKUP, fixture.selectBackup());
+
+            assertThat(source.awaitReply(GROUP_NAME, dryRun).result().reason())
+                    .isEqualTo(hasIntactCopy && source.equals(north) ? null : RefusalReason.BLOCKS_LOST)
+                    .isEqualTo(source.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, fixture.selectBackup())
+                            .reason());
+        }
     }
 
     @Test

@@ -166,7 +166,7 @@ public final class GroupChanges {
                                     run,
                                     () -> rules.checkBackupHasDisks(
                                             requireNonNull(context.getProposed().findBackup(backupId)))))) {
-                mirror.getCopyQueue().copyBackup(run, backupId, restoreRequestId);
+                mirror.getCopyQueue().copyBackup(run, backupId, restoreRequestId, mirror.findPeerReport());
             }
         });
     }

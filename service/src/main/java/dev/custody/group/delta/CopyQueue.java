@@ -90,7 +90,8 @@ public final class CopyQueue {
                 : null;
     }
 
-    public void copyBackup(AttemptRun run, String backupId, @Nullable String restoreRequestId) {
+    public void copyBackup(
+            AttemptRun run, String backupId, @Nullable String restoreRequestId, @Nullable PeerReport peerReport) {
         if (!run.refuseIfPresent(new ChangeRules(context).checkBackupCopy(channel.findReachablePeer() != null), null)) {
             long epoch = context.getProposed().getCustody().current().epoch();
             String message = "copying backup %s to %s"
@@ -99,11 +100,28 @@ public final class CopyQueue {
                     context.getProposed().getCopies().findHistory(backupId);
             run.finish(
                     run.attempt().dryRun()
-                            ? CommandResults.createDone(message, epoch)
+                            ? predictResult(backupId, peerReport, CommandResults.createDone(message, epoch))
                             : CommandResults.createRunning(message, epoch),
                     entry -> new GroupCommand.BeginOutgoingCopy(
                             entry, createCopy(entry.requestId(), backupId, history, restoreRequestId)));
         }
+    }
+
+    /** A copy that the peer stores already is kept, with or without lost blocks. */
+    private CommandResult predictResult(String backupId, @Nullable PeerReport peerReport, CommandResult success) {
+        boolean isIntactInPeer =
+                peerReport != null && peerReport.keptBackupIds().contains(backupId);
+        boolean hasLostBlocks = context.getPeerBackupUsage().damagedIds().contains(backupId)
+                || !requireNonNull(context.getProposed().findBackup(backupId))
+                        .label()
+                        .lostRanges()
+                        .isEmpty();
+        if (isIntactInPeer || !hasLostBlocks) {
+            return success;
+        }
+        String message = "the copy of backup %1$s in %2$s would have lost blocks. Next: custody backup verify %1$s"
+                .formatted(backupId, context.getRegions().peerRegion());
+        return new CommandResult(Outcome.FAILED, RefusalReason.BLOCKS_LOST, message, success.epoch(), null, null);
     }
 
     /** Ends the copies of a backup that is about to be deleted. */

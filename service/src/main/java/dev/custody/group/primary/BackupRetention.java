@@ -108,7 +108,12 @@ public record BackupRetention(PrimaryContext context) {
                 context.getCommitted().getBranch().listFormerBranches().stream()
                         .map(PeerBranch.Content::getSnapshotId)
                         .toList(),
-                context.getCommitted().getBackups().listAllCopiesHolds());
+                context.getCommitted().getBackups().listAllCopiesHolds(),
+                context.getCommitted().listBackups().stream()
+                        .map(StoredBackup::label)
+                        .filter(label -> !label.lostRanges().isEmpty())
+                        .map(Backup::id)
+                        .toList());
     }
 
     private boolean isInEffect(BackupTable.Pin pin) {

@@ -229,6 +229,7 @@ final class HistoryBuilder {
                 List.of(),
                 false,
                 Map.of(),
+                false,
                 Backup.ChangeList.EXACT);
     }
 
