@@ -15,12 +15,14 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds for every route that changes something: its dry runs, and its place among other changes. */
 class ChangeRequestsTest {
@@ -108,6 +110,25 @@ class ChangeRequestsTest {
 
         assertThat(api.jobStore.getJob("r2").definition().groups().getFirst().epoch())
                 .isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "one count covers all changes, so unrelated ones supersede each attempt",
+            withExceptions = AssertionError.class)
+    void appliesFileBesideFrequentUnrelatedChanges() {
+        String body = "{'groups': [%s]}".formatted(ApiFixture.formatGroup("a", "north", "2GiB"));
+        api.region.beforeCall = () -> {
+            api.headers.remove(ChangeCount.HEADER);
+            api.sendRequest("POST", "/v1/jobs/r1/cancel", "{}");
+        };
+
+        IntStream statusCodes = IntStream.range(0, 3).map(_ -> {
+            setCurrentCount();
+            return api.sendRequest("POST", "/v1/groups/apply", body).statusCode();
+        });
+
+        assertThat(statusCodes).contains(200);
     }
 
     @Test

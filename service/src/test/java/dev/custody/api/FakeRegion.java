@@ -66,6 +66,7 @@ final class FakeRegion implements Region, GroupClient {
     private final Map<UUID, Group> groups = new ConcurrentHashMap<>();
     final List<GroupRequest<?>> changes = new CopyOnWriteArrayList<>();
     volatile RegionPair pair = new RegionPair("north", "south", true);
+    volatile Runnable beforeCall = () -> {};
     RegionIdentity peerIdentity;
     volatile Integer pairingChangeCount;
 
@@ -76,6 +77,7 @@ final class FakeRegion implements Region, GroupClient {
     @Override
     @SuppressWarnings("unchecked")
     public <R extends GroupReply> CompletableFuture<R> call(UUID groupId, GroupRequest<R> request, Duration timeout) {
+        beforeCall.run();
         Group group = groups.get(groupId);
         return group.available
                 ? CompletableFuture.completedFuture((R) answerRequest(group, request))
