@@ -5,5 +5,5 @@
 - **Fix.** The age comes only from this primary's monotonic clock and the peer's answer. A standby asks after each completed delta, so that the figure stays as close as
   the snapshot's time was. Without such evidence, as after a failover during the cut, the message gives a time and names its clock.
 - **Cost.** One more exchange of reports for each delta.
-- **Open.** The sender's `lag_seconds` and `age_seconds` still use wall clocks after all replicas have restarted. See `restart-resets-write-age.md`.
+- **Related.** `restart-resets-write-age.md` covers the sender's `lag_seconds` and `age_seconds`.
 - **Test.** `RecoveryReportTest.ageIgnoresTheWallClocks`. Its helper now also reads the form with a time; the limits are unchanged.

@@ -132,6 +132,10 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         mirror.handleForwardedAnswer(followerNode, forwarded.peerNode(), forwarded.answer());
     }
 
+    void logWriteAges() {
+        mirror.logWriteAges();
+    }
+
     boolean hasEqualLink(String nodeName) {
         return mirror.getLinkHandover().hasEqualLink(nodeName);
     }

@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.group.peer.ArrivalTimes;
 import dev.custody.group.peer.WriteTimes;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
@@ -28,6 +29,7 @@ final class GroupReplica implements StateMachine {
     private final Layers layers;
     private final GroupState state;
     private final WriteTimes writeTimes;
+    private final ArrivalTimes arrivalTimes;
     private final ShardServices shard;
 
     /** Every replica counts, so that a resync's rate is known across a failover. */
@@ -40,6 +42,7 @@ final class GroupReplica implements StateMachine {
         this.layers = layers;
         this.state = GroupState.decode(encodedState);
         this.writeTimes = new WriteTimes(shard.context().loop(), state.getChain());
+        this.arrivalTimes = new ArrivalTimes(shard.context().loop());
         this.shard = shard;
         recordSize(encodedState);
         recordBranchSize();
@@ -65,12 +68,13 @@ final class GroupReplica implements StateMachine {
         }
         notifyFailpoints(command);
         state.apply(entry.index(), command, new EntryEditor(layers, entry));
+        Long arrivalMillis = arrivalTimes.pollArrivalMillis(entry);
         if (command instanceof GroupCommand.WriteBlocks) {
-            writeTimes.recordWrite();
+            writeTimes.recordWrite(arrivalMillis);
         } else if (command instanceof GroupCommand.RecordWriteAges ages) {
-            writeTimes.recordAges(ages.ageMillisByLayerId());
+            writeTimes.recordAges(ages, arrivalMillis);
         } else {
-            writeTimes.recordChain();
+            writeTimes.recordChain(arrivalMillis);
             layers.retainLayers(state.listRetainedLayerIds());
             recordBranchSize();
             if (addsOrDropsSpec(command)) {
@@ -83,6 +87,11 @@ final class GroupReplica implements StateMachine {
         if (primary != null) {
             primary.handleCommit(command);
         }
+    }
+
+    @Override
+    public void recordUncommittedEntry(LogEntry entry) {
+        arrivalTimes.recordArrival(entry);
     }
 
     @Override
@@ -107,6 +116,13 @@ final class GroupReplica implements StateMachine {
                 shard.store().getStateBudget());
         primary = new GroupPrimary(context, writeTimes, resyncDataBytes, shard);
         shard.primaries().put(groupId, primary);
+    }
+
+    @Override
+    public void handleAdmission() {
+        if (primary != null) {
+            primary.logWriteAges();
+        }
     }
 
     @Override

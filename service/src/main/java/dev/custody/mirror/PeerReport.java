@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param stagedBytes the data staged so far, during a resync or in a branch; otherwise 0
  * @param resyncPriority the priority that an operator gave the resync that is under way
  * @param hasSpace whether a standby has room for more of a delta
- * @param ageMillis the age of the sender's oldest write that its oldest snapshot lacks; 0 without one
+ * @param ageMillis the age of the sender's oldest write that its oldest snapshot lacks; 0 without one, or {@link #UNKNOWN_AGE_MILLIS}
  * @param unmirroredBytes an upper bound on the data that the sender would have to mirror, beyond its branch
  * @param storedBytes the same for a full copy
  * @param keptBackupIds the complete backups that the sender is not about to delete
@@ -41,6 +41,9 @@ public record PeerReport(
         @Wire(20) List<String> replicaNodes,
         @Wire(21) @Nullable DeltaBacklog backlog,
         @Wire(30) List<String> unguardedWriters) {
+    /** Above every RPO. */
+    public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
+
     /** Replaces the estimates by a count. That of a full copy also bounds a delta. */
     public PeerReport withCountedBytes(boolean isFullCopy, long dataBytes) {
         return new PeerReport(

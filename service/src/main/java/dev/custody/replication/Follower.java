@@ -155,7 +155,7 @@ final class Follower implements Role {
         }
         matchIndex = Math.max(matchIndex, append.previousIndex());
         for (LogEntry entry : append.entries()) {
-            if (!storeEntry(entry)) {
+            if (!storeEntry(entry, append.commitIndex())) {
                 rejectSession(log.getLastIndex(), true);
                 return;
             }
@@ -178,7 +178,7 @@ final class Follower implements Role {
     }
 
     /** Returns false if {@code entry} conflicts with an applied entry. */
-    private boolean storeEntry(LogEntry entry) {
+    private boolean storeEntry(LogEntry entry, long primaryCommitIndex) {
         if (!holdsEntry(entry.index(), entry.term())) {
             if (entry.index() <= copy.getAppliedIndex()) {
                 return false;
@@ -187,6 +187,9 @@ final class Follower implements Role {
                 log.truncateAfter(entry.index() - 1);
             }
             log.append(entry);
+            if (entry.term() == term && entry.index() > primaryCommitIndex) {
+                copy.getStateMachine().recordUncommittedEntry(entry);
+            }
         }
         matchIndex = Math.max(matchIndex, entry.index());
         return true;

@@ -148,6 +148,9 @@ final class FollowerSet {
             if (proposal != null) {
                 replica.proposePlacement(proposal);
                 updateRequiredMembers();
+                if (!placement.inSync().containsAll(proposal.inSync())) {
+                    primary.getCopy().getStateMachine().handleAdmission();
+                }
             }
         }
     }

@@ -231,6 +231,7 @@ final class Primary implements Role, ReplicatedLog {
             throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
         }
         log.append(entry);
+        copy.getStateMachine().recordUncommittedEntry(entry);
         progressTask.scheduleRun();
     }
 

@@ -9,11 +9,17 @@ public interface StateMachine {
     /** Applies a committed entry with a nonempty command. Entries arrive in order. */
     void apply(LogEntry entry);
 
+    /** {@code entry} has just been appended to this replica's log, and was not committed when its primary sent it. */
+    default void recordUncommittedEntry(LogEntry entry) {}
+
     /** Encodes the state as of the last entry applied, for a checkpoint. */
     byte[] encodeState();
 
     /** This replica is now the primary, and every entry in its log has been committed and applied. */
     void startPrimary(ReplicatedLog log);
+
+    /** This primary has proposed a new in-sync member, which receives the entries from now on before their commit. */
+    default void handleAdmission() {}
 
     /** The log given to {@link #startPrimary} must no longer be used. */
     void stopPrimary();

@@ -911,10 +911,10 @@ components:
         protection: {$ref: '#/components/schemas/Protection'}
         stall: {oneOf: [{$ref: '#/components/schemas/Stall'}, {type: 'null'}]}
         lag_seconds:
-          description: Null on a standby
+          description: Null on a standby, and while it is unknown
           type: [number, 'null']
         age_seconds:
-          description: Null on a standby
+          description: Null on a standby, and while it is unknown
           type: [number, 'null']
         write_restriction: {$ref: '#/components/schemas/WriteRestriction'}
         diverged_bytes: {type: integer, format: int64}

@@ -153,7 +153,7 @@ final class RecoveryPointSimulation implements SeededRun {
 
     private void auditStandby(Site active) {
         Status status = active.awaitStatus(GROUP_NAME);
-        hasReachedBound |= status.ageSeconds() * 1000 > group.getRpoMillis();
+        hasReachedBound |= status.ageSeconds() != null && status.ageSeconds() * 1000 > group.getRpoMillis();
         deployment.runUpTo(group.getRpoMillis());
         group.stopExpectingEnforcement();
         deployment.cutLink();

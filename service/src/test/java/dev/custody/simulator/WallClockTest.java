@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Protection;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The peer stays reachable but receives no delta, so the age of one write grows past the RPO of 60 s. */
 class WallClockTest {
@@ -48,7 +50,7 @@ class WallClockTest {
     }
 
     @Test
-    void measuresAgeAcrossBackwardStepAfterRestart() {
+    void reportsNoAgeAcrossBackwardStepAfterRestart() {
         pair.writeBytes(pair.north, BLOCK_BYTES);
         pair.scheduler.runFor(Duration.ofSeconds(20));
         pair.restartRegion(pair.north, _ -> {});
@@ -56,7 +58,9 @@ class WallClockTest {
         pair.north.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(BACKWARD_STEP));
 
         pair.scheduler.runFor(OUTAGE.minusSeconds(25));
-        checkAgeCoversOutage();
+        Status status = pair.north.awaitStatus(GROUP_NAME);
+        assertThat(status.ageSeconds()).isNull();
+        assertThat(status.protection()).isEqualTo(Protection.CATCHING_UP);
     }
 
     @Test
@@ -74,22 +78,65 @@ class WallClockTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after all replicas have restarted, only wall clocks give the age",
-            withExceptions = AssertionError.class)
     void understatesNoAgeAfterTheRegionRestartsWithSlowerClocks() {
         pair.writeBytes(pair.north, BLOCK_BYTES);
+        restartNorthWithSlowerClocks();
+
+        Double ageSeconds = pair.north.awaitStatus(GROUP_NAME).ageSeconds();
+        assertThat(ageSeconds == null || ageSeconds >= OUTAGE.toSeconds())
+                .as("ageSeconds=%s", ageSeconds)
+                .isTrue();
+    }
+
+    @Test
+    void holdsWritesOfUnknownAgeUntilTheyAreMirrored() {
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        restartNorthWithSlowerClocks();
+
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(write).isNotDone();
+        assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.CATCHING_UP);
+
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitWrite(write);
+        pair.awaitMirrored();
+    }
+
+    @Test
+    void takeoverUnderstatesNoAgeAfterTheSenderRestartsWithSlowerClocks() {
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        restartNorthWithSlowerClocks();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.cutLink();
+
+        String message = pair.south.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE).message();
+
+        assertThat(Double.parseDouble(message.replaceAll(".* ([0-9.]+) s earlier.*", "$1")))
+                .isGreaterThanOrEqualTo(OUTAGE.toSeconds());
+    }
+
+    @Test
+    void keepsTheAgeThroughARollingRestart() {
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(OUTAGE);
+        for (SimulatedNode node : pair.north.region().listNodes()) {
+            node.crash();
+            node.start();
+            node.getProcess().loop().stepWallClock(BACKWARD_STEP);
+            pair.north.awaitFullReplication();
+        }
+
+        checkAgeCoversOutage();
+    }
+
+    private void restartNorthWithSlowerClocks() {
         pair.north.region().listNodes().forEach(SimulatedNode::crash);
         pair.scheduler.runFor(OUTAGE);
         for (SimulatedNode node : pair.north.region().listNodes()) {
             node.start();
             node.getProcess().loop().stepWallClock(BACKWARD_STEP);
         }
-
-        Double ageSeconds = pair.north.awaitStatus(GROUP_NAME).ageSeconds();
-        assertThat(ageSeconds == null || ageSeconds >= OUTAGE.toSeconds())
-                .as("ageSeconds=%s", ageSeconds)
-                .isTrue();
     }
 
     /** A follower learns of a commit a few milliseconds after the client, which the rounding allows for. */

@@ -131,6 +131,10 @@ public record MergedGroup(
     /** A split group has no standby, so it must not report 0, which means that the standby holds every write. */
     private static @Nullable Double findLargestPositive(
             List<GroupView.Status> statuses, Function<GroupView.Status, @Nullable Double> getSeconds) {
+        // A flagged side reports null in place of 0, but with changes of its own its figure is unknown.
+        if (statuses.stream().anyMatch(status -> getSeconds.apply(status) == null && status.divergedBytes() > 0)) {
+            return null;
+        }
         return statuses.stream()
                 .map(getSeconds)
                 .filter(seconds -> seconds != null && seconds > 0)

@@ -23,6 +23,7 @@ class MergedGroupTest {
             RELEASED 1 PROTECTED 0,      STANDBY 1 UNKNOWN,     PROTECTED,        0
             ACTIVE 1 PROTECTED 0,        ACTIVE 2 SPLIT 5,      SPLIT,            5
             ACTIVE 3 SPLIT 0,            ACTIVE 2 SPLIT 0,      SPLIT,
+            ACTIVE 3 SPLIT,              ACTIVE 2 SPLIT 5,      SPLIT,
             RELEASED 1 SPLIT 8,          ACTIVE 2 SPLIT 5,      SPLIT,            8
             RELEASED 1 PROTECTED 0,      ACTIVE 2 RESYNCING 4,  RESYNCING,        4
             STANDBY 1 UNKNOWN,           ,                      UNKNOWN,

@@ -103,9 +103,9 @@ class ResyncReportsIT {
                 group, ResyncStep.AFTER_DELTA_COMMIT, () -> scenario.getLink().cutLink());
         scenario.restartRegions(REGIONS);
         REGIONS.forEach(region -> scenario.waitUntilReplicated(region, GROUP_NAMES));
-        assertThat(scenario.readStatus(SOUTH, GROUP_NAME).lagSeconds())
-                .as("south has no acknowledgement")
-                .isPositive();
+        GroupView.Status restarted = scenario.readStatus(SOUTH, GROUP_NAME);
+        assertThat(restarted.divergedBytes()).as("south has no acknowledgement").isPositive();
+        assertThat(restarted.lagSeconds()).as("lagSeconds after a restart of all replicas").isNull();
 
         long initialLineCount = countLogLines();
         Polling.sleepFor(Duration.ofSeconds(6));

@@ -24,7 +24,6 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.link.DeltaBacklog;
-import dev.custody.model.NodeId;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.transport.Network;
@@ -67,8 +66,7 @@ public final class GroupMirror {
 
     private LocalReport.@Nullable Announcement announcement;
 
-    /** The members whose write times are known to be as early as this primary's. */
-    private List<NodeId> timedMembers = List.of();
+    private boolean hasLoggedWriteAges;
 
     /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
     private long newestWriteMillis;
@@ -219,7 +217,9 @@ public final class GroupMirror {
         channel.advanceTime(nowMillis);
         linkHandover.advance(nowMillis);
         forkCheck.advance();
-        logWriteAgesForJoiners();
+        if (!hasLoggedWriteAges) {
+            logWriteAges();
+        }
         sender.advance(nowMillis, peerReport);
         copyQueue.advance(nowMillis, peerReport);
         branch.advance(peerReport);
@@ -361,21 +361,33 @@ public final class GroupMirror {
         RegionCustody custody = state.getCustody();
         long millis = writeTimes.measureFromOldestWrite(endMillis);
         boolean isKnown = !custody.current().isStandby()
+                && isAgeKnown()
                 && state.findLikelyFork() != null
                 && (millis > 0 || !custody.splitBrainRisk());
         return isKnown ? millis / 1000.0 : null;
     }
 
+    /** After a restart of all replicas, no monotonic clock has measured the age of the writes from before it. */
+    boolean isAgeKnown() {
+        return writeTimes.isAgeKnown();
+    }
+
+    /** Returns {@link PeerReport#UNKNOWN_AGE_MILLIS} if {@link #measureAgeMillis} is only an estimate. */
+    long measureMaxAgeMillis() {
+        return isAgeKnown() ? measureAgeMillis() : PeerReport.UNKNOWN_AGE_MILLIS;
+    }
+
+    /** The estimate suits pacing and scheduling. A promise needs {@link #measureMaxAgeMillis}. */
     public long measureAgeMillis() {
         return writeTimes.measureFromOldestWrite(context.getLoop().getMonotonicMillis());
     }
 
-    private void logWriteAgesForJoiners() {
-        List<NodeId> members = context.listInSyncMembers();
-        if (!timedMembers.containsAll(members) && measureAgeMillis() > 0) {
-            context.propose(new GroupCommand.RecordWriteAges(writeTimes.measureAges()));
+    /** A follower that has just joined, or that lacked entries of the previous term, has received writes late. */
+    public void logWriteAges() {
+        hasLoggedWriteAges = true;
+        if (measureAgeMillis() > 0) {
+            context.propose(writeTimes.describeAges());
         }
-        timedMembers = members;
     }
 
     private boolean isAwaitingFirstContact(long timeoutMillis) {

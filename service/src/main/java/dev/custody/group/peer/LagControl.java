@@ -189,7 +189,7 @@ public final class LagControl {
         }
         long rpoMillis = layout.spec().rpoMillis();
         return !hasStandbyLostSnapshot(state)
-                && mirror.measureAgeMillis() <= rpoMillis - rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO;
+                && mirror.measureMaxAgeMillis() <= rpoMillis - rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO;
     }
 
     /** The age counts from the snapshot that was acknowledged last, which a replaced, restored or reseeded standby lacks. */

@@ -81,7 +81,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 staging == null ? 0 : countStagedBytes(state),
                 findResyncPriority(),
                 receiver.hasSpace(),
-                mirror.measureAgeMillis(),
+                mirror.measureMaxAgeMillis(),
                 mirror.getSender().estimateDataBytes(mirrored.layerId()),
                 mirror.getSender().estimateDataBytes(Layers.EMPTY),
                 servers.listServersNotRunning(),

@@ -58,7 +58,7 @@ record ProtectionRules(PrimaryContext context, GroupMirror mirror) {
         boolean isProtected = peer.custody().isStandby()
                 && latestPeer.custody().isStandby()
                 && acknowledged.epoch() == custody.current().epoch()
-                && mirror.measureAgeMillis() <= layout.spec().rpoMillis();
+                && mirror.measureMaxAgeMillis() <= layout.spec().rpoMillis();
         if (isProtected) {
             return Protection.PROTECTED;
         }

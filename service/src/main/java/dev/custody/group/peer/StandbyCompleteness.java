@@ -47,7 +47,7 @@ final class StandbyCompleteness {
                 && answer.record()
                         .snapshotIds()
                         .contains(state.getChain().getNewest().snapshot().id());
-        if (isFollowing) {
+        if (isFollowing && answer.ageMillis() != PeerReport.UNKNOWN_AGE_MILLIS) {
             confirmedMillis = context.getLoop().getMonotonicMillis() - queryAgeMillis - answer.ageMillis();
             isLogged = false;
         }

@@ -1,5 +1,6 @@
 package dev.custody.group.peer;
 
+import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.runtime.EventLoop;
 import java.util.HashMap;
@@ -13,14 +14,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Places a replica's unmirrored writes on its node's monotonic clock. The log holds wall-clock times, which alone would
  * understate the age after a backward step, or after a failover to a node whose clock is behind. Every replica
- * therefore also notes when it first saw each layer written, and the earlier of the two times counts. A replica that has
- * restarted or caught up saw them late, so the primary logs their ages for it.
+ * therefore also notes when the first write of each layer arrived, and the earlier of the two times counts. A replica that has
+ * restarted or caught up has only estimates, until a primary that knows the ages logs them.
  */
 public final class WriteTimes {
-    private record FirstWrite(long wallClockMillis, long monotonicMillis) {
+    /** With {@code isEstimate}, the write may be older than both times by any amount. */
+    private record FirstWrite(long wallClockMillis, long monotonicMillis, boolean isEstimate) {
         FirstWrite mergeWith(FirstWrite other) {
             return new FirstWrite(
-                    Math.min(wallClockMillis, other.wallClockMillis), Math.min(monotonicMillis, other.monotonicMillis));
+                    Math.min(wallClockMillis, other.wallClockMillis),
+                    Math.min(monotonicMillis, other.monotonicMillis),
+                    isEstimate || other.isEstimate);
         }
     }
 
@@ -36,23 +40,24 @@ public final class WriteTimes {
     public WriteTimes(EventLoop loop, SnapshotChain chain) {
         this.loop = loop;
         this.chain = chain;
-        recordChain();
+        recordChain(null);
     }
 
-    /** Call it after a write has been applied. */
-    public void recordWrite() {
+    /** Call it after a write has been applied, with its {@link ArrivalTimes#pollArrivalMillis}. */
+    public void recordWrite(@Nullable Long arrivalMillis) {
         if (!isHeadWritten) {
-            recordChain();
+            recordChain(arrivalMillis);
         }
     }
 
     /** Call it after any other entry has been applied. */
-    public void recordChain() {
+    public void recordChain(@Nullable Long arrivalMillis) {
+        long seenMillis = Objects.requireNonNullElse(arrivalMillis, loop.getMonotonicMillis());
         Map<Long, Long> loggedTimes = chain.listUnmirroredWriteTimes();
         loggedTimes.forEach((layerId, wallClockMillis) -> firstWritesByLayerId.putIfAbsent(
                 layerId,
                 new FirstWrite(
-                        wallClockMillis, Math.min(loop.getMonotonicMillis(), toMonotonicMillis(wallClockMillis)))));
+                        wallClockMillis, Math.min(seenMillis, toMonotonicMillis(wallClockMillis)), arrivalMillis == null)));
         for (long layerId : List.copyOf(firstWritesByLayerId.keySet())) {
             if (!loggedTimes.containsKey(layerId)) {
                 mergeWrite(layerId, Objects.requireNonNull(firstWritesByLayerId.remove(layerId)), loggedTimes.keySet());
@@ -64,21 +69,44 @@ public final class WriteTimes {
                 .orElse(null);
     }
 
-    /** Takes another replica's {@link #measureAges}. An age only rises. */
-    public void recordAges(Map<Long, Long> ageMillisByLayerId) {
-        ageMillisByLayerId.forEach((layerId, ageMillis) -> mergeWrite(
+    /** Takes the primary's {@link #describeAges}. An age only rises. An entry without {@code arrivalMillis} ends no estimate. */
+    public void recordAges(GroupCommand.RecordWriteAges ages, @Nullable Long arrivalMillis) {
+        if (arrivalMillis != null) {
+            firstWritesByLayerId.replaceAll((layerId, write) -> ages.ageMillisByLayerId().containsKey(layerId)
+                    ? new FirstWrite(write.wallClockMillis(), write.monotonicMillis(), false)
+                    : write);
+        }
+        long endMillis = Objects.requireNonNullElse(arrivalMillis, loop.getMonotonicMillis());
+        ages.ageMillisByLayerId().forEach((layerId, ageMillis) -> mergeWrite(
                 layerId,
-                new FirstWrite(loop.getWallClockMillis() - ageMillis, loop.getMonotonicMillis() - ageMillis),
+                new FirstWrite(
+                        loop.getWallClockMillis() - ageMillis,
+                        endMillis - ageMillis,
+                        ages.estimatedLayerIds().contains(layerId)),
                 firstWritesByLayerId.keySet()));
-        recordChain();
+        recordChain(arrivalMillis);
     }
 
-    /** Returns the age of the first write of each unmirrored layer, by layer ID. */
-    Map<Long, Long> measureAges() {
+    GroupCommand.RecordWriteAges describeAges() {
         Map<Long, Long> ageMillisByLayerId = new TreeMap<>();
         firstWritesByLayerId.forEach((layerId, write) ->
                 ageMillisByLayerId.put(layerId, measureFromWrite(write, loop.getMonotonicMillis())));
-        return ageMillisByLayerId;
+        return new GroupCommand.RecordWriteAges(
+                ageMillisByLayerId,
+                ageMillisByLayerId.keySet().stream()
+                        .filter(layerId -> Objects.requireNonNull(firstWritesByLayerId.get(layerId)).isEstimate())
+                        .toList());
+    }
+
+    /** Returns whether {@link #measureFromOldestWrite} is an upper bound. */
+    boolean isAgeKnown() {
+        return oldestWrite == null || !oldestWrite.isEstimate();
+    }
+
+    /** Returns whether {@link #measureAgeAfter} is an upper bound. */
+    boolean isAgeKnownAfter(long layerId) {
+        return firstWritesByLayerId.entrySet().stream()
+                .noneMatch(entry -> entry.getKey() > layerId && entry.getValue().isEstimate());
     }
 
     /** The writes of a layer that was dropped without a standby's acknowledgement are now in the next one. */

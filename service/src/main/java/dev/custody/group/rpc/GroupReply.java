@@ -32,7 +32,7 @@ public sealed interface GroupReply {
      *
      * @param priority like {@code rpoMillis}, null until the group has been created here or its first snapshot has arrived
      * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby,
-     *     and while the standby holds no snapshot that this region retains
+     *     while writes from before a restart of all replicas are unmirrored, and while the standby holds no snapshot that this region retains
      * @param divergedBytes the blocks written since the fork or, outside a split, since the standby's snapshot; all
      *     stored blocks if there is no such snapshot; an upper bound once there are tens of thousands of separate ranges
      * @param divergedDataBytes {@code divergedBytes} without the zeroed and trimmed ranges

@@ -303,9 +303,13 @@ public sealed interface GroupCommand {
     @Stored("RuleOutFork")
     record RuleOutFork(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
 
-    /** Tells a replica that has just joined how old the first unmirrored write of each layer is. */
+    /**
+     * Tells a replica that has just joined how old the first unmirrored write of each layer is.
+     *
+     * @param estimatedLayerIds the layers whose ages are only lower bounds
+     */
     @Stored("RecordWriteAges")
-    record RecordWriteAges(@Stored("ageMillisByLayerId") Map<Long, Long> ageMillisByLayerId) implements GroupCommand {}
+    record RecordWriteAges(@Stored("ageMillisByLayerId") Map<Long, Long> ageMillisByLayerId, @Stored("estimatedLayerIds") List<Long> estimatedLayerIds) implements GroupCommand {}
 
     @Stored("ArmTakeover")
     record ArmTakeover(@Stored("armed") boolean armed) implements GroupCommand {}

@@ -157,10 +157,12 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
         return group -> group.peerBranch() == null ? 0 : getValue.applyAsDouble(group.peerBranch());
     }
 
+    /** Unmirrored writes of unknown age count as older than the RPO. */
     private static boolean breachesRpo(Status group) {
-        return group.ageSeconds() != null
-                && group.rpoMillis() != null
-                && group.ageSeconds() * MILLIS_PER_SECOND > group.rpoMillis();
+        if (group.ageSeconds() == null) {
+            return group.forkSnapshot() != null && group.divergedBytes() > 0;
+        }
+        return group.rpoMillis() != null && group.ageSeconds() * MILLIS_PER_SECOND > group.rpoMillis();
     }
 
     static String formatLabel(Enum<?> constant) {
