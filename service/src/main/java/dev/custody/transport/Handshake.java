@@ -32,7 +32,9 @@ record Handshake(
     static final int PADDING_BYTES = 9216;
 
     static final int MAX_BYTES = 1024 + PADDING_BYTES;
-    static final int TIMEOUT_MILLIS = 3000;
+
+    /** Covers two round trips of 2 s: TCP's and the next one. The end of a TLS handshake starts it again. */
+    static final int TIMEOUT_MILLIS = 5000;
 
     /** "CUSTODY\0" in ASCII. */
     private static final long MAGIC = 0x435553544f445900L;

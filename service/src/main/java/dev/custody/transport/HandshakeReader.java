@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -18,12 +19,16 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(HandshakeReader.class);
 
     private final Consumer<Handshake> onHandshake;
-    private final Future<?> timeout;
+    private Future<?> timeout;
 
     private HandshakeReader(Channel channel, Consumer<Handshake> onHandshake) {
         this.onHandshake = onHandshake;
+        timeout = scheduleTimeout(channel);
+    }
+
+    private static Future<?> scheduleTimeout(Channel channel) {
         Runnable closeChannel = channel::close;
-        timeout = channel.eventLoop().schedule(closeChannel, Handshake.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        return channel.eventLoop().schedule(closeChannel, Handshake.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Builds the initial pipeline of a dialed or accepted channel. */
@@ -39,6 +44,14 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         onHandshake.accept(Handshake.decodeBody(ByteBufUtil.getBytes(body)));
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess() && timeout.cancel(false)) {
+            timeout = scheduleTimeout(context.channel());
+        }
+        context.fireUserEventTriggered(event);
     }
 
     @Override

@@ -151,7 +151,11 @@ final class RemoteNode {
         if (++ticksSinceStripeUse > Ticks.STRIPE_IDLE_TIMEOUT && bulkDialers.size() > 1) {
             bulkDialers.removeLast().closeChannels();
         }
-        if (scope == Transport.Scope.REGION && bulkDialers.stream().anyMatch(Dialer::isStalled)) {
+        if (scope == Transport.Scope.LINK) {
+            // The regions still exchange messages, and closing the control connection would look like a cut.
+            bulkDialers.stream().filter(Dialer::isStalled).forEach(Dialer::closeChannels);
+        }
+        if (bulkDialers.stream().anyMatch(Dialer::isStalled)) {
             LOG.warn("disconnecting from node {}: it answers heartbeats but receives no data; check the MTU", name);
             padsHandshakes = true;
             controlDialer.closeChannels();

@@ -3,12 +3,12 @@ package dev.custody.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the pipeline of a dialed channel on a virtual clock. {@link Dialer} builds it before the channel connects. */
 final class HandshakeTimeoutTest {
@@ -21,11 +21,28 @@ final class HandshakeTimeoutTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the handshake timeout of 3 s includes the TCP connect, so it expires before the reply",
-            withExceptions = AssertionError.class)
     void acceptsReplyAtRoundTripOfTwoSeconds() {
         checkReplyIsAccepted(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void allowsAnotherRoundTripAfterTheTlsHandshake() {
+        var channel = new EmbeddedChannel();
+        channel.freezeTime();
+        HandshakeReader.initializeChannel(channel, _ -> {});
+
+        advanceTime(channel, 4_000);
+        channel.pipeline().fireUserEventTriggered(SslHandshakeCompletionEvent.SUCCESS);
+        advanceTime(channel, 2_000);
+        assertThat(channel.isOpen()).isTrue();
+
+        advanceTime(channel, Handshake.TIMEOUT_MILLIS);
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    private static void advanceTime(EmbeddedChannel channel, long millis) {
+        channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
+        channel.runPendingTasks();
     }
 
     private static void checkReplyIsAccepted(Duration roundTripTime) {
@@ -34,8 +51,7 @@ final class HandshakeTimeoutTest {
         List<Handshake> replies = new ArrayList<>();
         HandshakeReader.initializeChannel(channel, replies::add);
 
-        channel.advanceTimeBy(ROUND_TRIP_COUNT * roundTripTime.toMillis(), TimeUnit.MILLISECONDS);
-        channel.runPendingTasks();
+        advanceTime(channel, ROUND_TRIP_COUNT * roundTripTime.toMillis());
 
         assertThat(channel.isOpen())
                 .as("isOpen at roundTripTime=%s", roundTripTime)

@@ -233,14 +233,7 @@ final class TransportFaultTest {
         sockets.add(regionNode);
         ServerSocket listener = openListener(regionNode);
         RawPeer control = establishDial(listener, false);
-        var heartbeats = Executors.newSingleThreadScheduledExecutor();
-        sockets.addFirst(heartbeats);
-        Callable<?> sendHeartbeat = () -> {
-            control.sendBytes(RawPeer.encodeFrame(new byte[0]));
-            return null;
-        };
-        var _ = heartbeats.scheduleAtFixedRate(
-                () -> new FutureTask<>(sendHeartbeat).run(), 0, 100, TimeUnit.MILLISECONDS);
+        startHeartbeats(control);
         establishDial(listener, true);
 
         regionNode.sendMessage("raw", new Payload(1, true, new byte[16 << 10]));
@@ -260,6 +253,37 @@ final class TransportFaultTest {
 
     private ServerSocket openListener() throws IOException {
         return openListener(node);
+    }
+
+    @Test
+    void redialsOnlyTheBulkConnectionThatDiedSilentlyOnTheLink() throws Exception {
+        ServerSocket listener = openListener();
+        startHeartbeats(establishDial(listener, false));
+        RawPeer deadConnection = establishDial(listener, true);
+        node.sendMessage("raw", new Payload(1, true, new byte[100]));
+
+        // The node sends heartbeats at an interval of its own ticks, so their count measures its timeout.
+        int frameCount = 0;
+        while (deadConnection.readFrame() != null) {
+            frameCount++;
+        }
+
+        assertThat(frameCount).isLessThan(Ticks.BULK_TIMEOUT / Ticks.BULK_HEARTBEAT_INTERVAL / 2);
+        assertThat(node.<Boolean>queryNetwork(network -> network.isConnected("raw"))).isTrue();
+        RawPeer replacement = establishDial(listener, true);
+        node.sendMessage("raw", new Payload(2, true, new byte[100]));
+        assertThat(readMessageBody(replacement)).isNotEmpty();
+    }
+
+    private void startHeartbeats(RawPeer peer) {
+        var heartbeats = Executors.newSingleThreadScheduledExecutor();
+        sockets.addFirst(heartbeats);
+        Callable<?> sendHeartbeat = () -> {
+            peer.sendBytes(RawPeer.encodeFrame(new byte[0]));
+            return null;
+        };
+        var _ = heartbeats.scheduleAtFixedRate(
+                () -> new FutureTask<>(sendHeartbeat).run(), 0, 100, TimeUnit.MILLISECONDS);
     }
 
     private ServerSocket openListener(TestNode dialingNode) throws IOException {
