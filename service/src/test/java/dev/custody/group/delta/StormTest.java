@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are simulated, and all connections are new, as after a heal. */
 class StormTest {
@@ -68,17 +69,18 @@ class StormTest {
         Precedence precedence = Precedence.createProtected(60_000);
         double referenceSeconds = measureFlowSeconds(400 * MB, 50 * MB, precedence, 300 * MB, 0);
 
-        // Each of the 7 round trips of a new connection's slow start passes through the queue of the full link.
         assertThat(measureFlowSeconds(400 * MB, 50 * MB, precedence, 300 * MB, 60))
-                .isLessThan(referenceSeconds + 7 * 0.2);
+                .isLessThan(1.05 * referenceSeconds);
     }
 
-    @Test
-    void leavesLimitingNodesToLongProtectedDelta() {
+    /** The delay is the same for any size, so it is a cost of the start and not a share of the nodes' rates. */
+    @ParameterizedTest
+    @ValueSource(longs = {300 * MB, 1200 * MB, 4800 * MB})
+    void leavesLimitingNodesToLongProtectedDelta(long byteCount) {
         Precedence precedence = Precedence.createProtected(60_000);
-        double referenceSeconds = measureFlowSeconds(400 * MB, 1250 * MB, precedence, 300 * MB, 0);
+        double referenceSeconds = measureFlowSeconds(400 * MB, 1250 * MB, precedence, byteCount, 0);
 
-        assertThat(measureFlowSeconds(400 * MB, 1250 * MB, precedence, 300 * MB, 60))
+        assertThat(measureFlowSeconds(400 * MB, 1250 * MB, precedence, byteCount, 60))
                 .isLessThan(referenceSeconds + 2);
     }
 
