@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param homeNode the default host of the group's servers; it changes only when that node is removed
  * @param replicas the nodes that should hold the group, preferred primary first; only the controller changes it
  * @param term 0 until the first primary is chosen; only replication changes it, {@code primary} and {@code inSync}
- * @param failoverTerm the latest term that did not begin with a handover by the running primary
+ * @param failoverTerm the latest term whose previous primary was not known to be running
  * @param recoveryTerm the term of the latest recovery that may have lost committed entries, or 0
  * @param recovery absent in the placements of 0.2.0 and earlier
  */

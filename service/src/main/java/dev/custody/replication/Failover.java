@@ -47,8 +47,18 @@ final class Failover {
             List<NodeId> inSync =
                     liveMembers.size() >= Placements.getMinInSyncCount(placement) ? liveMembers : placement.inSync();
             replica.proposePlacement(
-                    Placements.replaceTerm(placement, placement.term() + 1, context.localNode(), inSync));
+                    isPrimaryRunning(placement)
+                            ? Placements.replaceInSync(Placements.handOver(placement, context.localNode()), inSync)
+                            : Placements.replaceTerm(placement, placement.term() + 1, context.localNode(), inSync));
         }
+    }
+
+    /** Only a crash interrupts the operator's commands. They continue if the primary is merely slow to receive. */
+    private boolean isPrimaryRunning(Placement placement) {
+        NodeId primary = placement.primary();
+        return primary != null
+                && !context.detector().isReplaced(primary)
+                && context.detector().isSendingHeartbeats(primary);
     }
 
     private void recordProgress(Placement placement) {

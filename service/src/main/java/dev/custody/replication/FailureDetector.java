@@ -42,6 +42,7 @@ final class FailureDetector {
         final long knownSinceSequence = lastSequence;
 
         long lastReplyTick = tickCount;
+        long lastRequestTick = -SUSPICION_TICKS;
         boolean replaced;
         boolean stopping;
 
@@ -83,6 +84,11 @@ final class FailureDetector {
     boolean isAlive(NodeId node) {
         return node.equals(network.getLocalNode())
                 || (node.namesBoot() && getBoot(node).isAlive());
+    }
+
+    /** Returns whether the boot's own heartbeats still arrive. If it is not alive, only the path to it is slow or cut. */
+    boolean isSendingHeartbeats(NodeId node) {
+        return node.namesBoot() && tickCount - getBoot(node).lastRequestTick <= MAX_BATCHED_SILENCE_TICKS;
     }
 
     /** Returns whether a later boot of the same node has been seen. The answer never returns to false. */
@@ -184,6 +190,14 @@ final class FailureDetector {
             }
         }
         return hasNewSuspect;
+    }
+
+    void recordRequest(NodeId sender) {
+        Peer peer = peers.get(sender.name());
+        Boot boot = peer == null ? null : peer.boots.get(sender.bootId());
+        if (boot != null) {
+            boot.lastRequestTick = tickCount;
+        }
     }
 
     void recordReply(NodeId sender, LeaseReply reply) {

@@ -93,12 +93,12 @@ final class Placements {
         return replaceTerms(placement, placement.term(), placement.failoverTerm(), placement.primary(), inSync);
     }
 
-    /** Starts the next term at the request of the running primary. */
+    /** Starts the next term while the primary is running. */
     static Placement handOver(Placement placement, NodeId successor) {
         return replaceTerms(placement, placement.term() + 1, placement.failoverTerm(), successor, placement.inSync());
     }
 
-    /** Starts {@code term} without the previous primary's consent. */
+    /** Starts {@code term} after a failure of the previous primary. */
     static Placement replaceTerm(Placement placement, long term, @Nullable NodeId primary, List<NodeId> inSync) {
         return replaceTerms(placement, term, term, primary, inSync);
     }

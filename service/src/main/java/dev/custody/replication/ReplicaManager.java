@@ -213,6 +213,7 @@ public final class ReplicaManager {
         }
         long bootId = context.localNode().bootId();
         if (message instanceof LeaseRequest request) {
+            context.detector().recordRequest(sender);
             LeaseReply reply = context.leases()
                     .answerRequest(
                             sender,
