@@ -8,6 +8,7 @@
 - **Fix.** A deletion releases itself once its peer has stood down to it. A replacement places every name that its peer has held, and refuses to create it
   with a message that names the next step. A deleted standby stays visible while its peer is active and unprotected, so a reseed reaches it. A copy to an
   empty peer starts from the empty snapshot.
+  A new primary also releases an active, unflagged deletion, which frees the names that 0.2.0 left in that state.
 - **Failed attempt.** Releasing every active, unflagged deletion also undid a takeover from a lost peer, after which the name was not free.
   `FeaturePairsTest` showed it.
 - **Cost.** An automatic release in the history. A replacement holds an empty placement for each deleted name.

@@ -74,7 +74,8 @@ final class GroupReplica implements StateMachine {
         } else if (command instanceof GroupCommand.RecordWriteAges ages) {
             writeTimes.recordAges(ages, arrivalMillis);
         } else {
-            writeTimes.recordChain(arrivalMillis);
+            // The writes that a takeover recovers from a backup are older than its entry.
+            writeTimes.recordChain(command instanceof GroupCommand.TakeOver ? null : arrivalMillis);
             layers.retainLayers(state.listRetainedLayerIds());
             recordBranchSize();
             if (addsOrDropsSpec(command)) {

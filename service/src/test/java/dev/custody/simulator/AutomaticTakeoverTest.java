@@ -10,7 +10,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AutomaticTakeoverTest {
     private static final Duration PERIOD = Duration.ofSeconds(30);
@@ -81,7 +80,6 @@ final class AutomaticTakeoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the wall clock gives the age of a takeover", withExceptions = AssertionError.class)
     void doublesThePeriodAcrossAForwardClockStep() {
         takeOverAndFailBack();
         pair.south.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(Duration.ofDays(2)));
@@ -89,11 +87,38 @@ final class AutomaticTakeoverTest {
         checkPeriodIsDoubled();
     }
 
-    private void takeOverAndFailBack() {
+    @Test
+    void doublesThePeriodAfterATakeoverOfThePeer() {
+        splitAutomatically();
+        pair.runJob(pair.north, JobAction.RESYNC);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        cutLinkFor(PERIOD.multipliedBy(2).minusSeconds(1));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    @Test
+    void endsTheDoublingAfterADay() {
+        takeOverAndFailBack();
+        pair.scheduler.runFor(Duration.ofDays(1));
+
+        cutLinkFor(PERIOD.plusSeconds(14));
+
+        assertThat(getSouthState()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    private void splitAutomatically() {
         pair.enableAutomaticTakeover(PERIOD);
         cutLinkFor(PERIOD.multipliedBy(2));
         pair.link.healPartitions();
         pair.awaitStatus(pair.north, status -> status.protection() == Protection.SPLIT);
+    }
+
+    private void takeOverAndFailBack() {
+        splitAutomatically();
         pair.runJob(pair.north, JobAction.TAKEOVER);
         pair.runJob(pair.south, JobAction.RESYNC);
         pair.awaitMirrored();

@@ -12,6 +12,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RegionPair;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,20 @@ class DeletedNameTest {
         pair.link.setDropFilter(_ -> false);
         pair.runJob(pair.south, JobAction.RESYNC);
         pair.awaitStatus(pair.south, status -> status.deleted() && status.peer().protection() == Protection.PROTECTED);
+
+        assertThat(createGroup(pair.south).outcome()).isEqualTo(Outcome.DONE);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+    }
+
+    @Test
+    void peerCanUseNameOfADeletionThatWasActiveBeforeARestart() {
+        pair.runJob(pair.north, JobAction.DELETE_GROUP);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.awaitStatus(pair.north, status -> !status.splitBrainRisk());
+        assertThat(createGroup(pair.south).outcome()).isEqualTo(Outcome.REFUSED);
+
+        pair.restartRegion(pair.north, _ -> {});
+        pair.scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(createGroup(pair.south).outcome()).isEqualTo(Outcome.DONE);
         pair.awaitMirrored(pair.south, GROUP_NAME);

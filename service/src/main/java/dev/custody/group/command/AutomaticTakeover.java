@@ -2,12 +2,14 @@ package dev.custody.group.command;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.TakeoverDamping;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.AuditEvent;
@@ -20,23 +22,30 @@ import org.jspecify.annotations.Nullable;
  * was that the group is protected, so a flapping link that never lets the mirror catch up causes no takeover.
  */
 public final class AutomaticTakeover {
-    /** Each automatic takeover within this time doubles the period, up to {@link #MAX_DOUBLING_COUNT} times. */
+    /** Each automatic takeover of either region within this time doubles the period, up to {@link #MAX_DOUBLING_COUNT} times. */
     private static final Duration DAMPING_WINDOW = Duration.ofDays(1);
 
     private static final int MAX_DOUBLING_COUNT = 5;
+    private static final Duration DAMPING_LOG_INTERVAL = Duration.ofMinutes(10);
+    private static final String REQUEST_ID_PREFIX = "automatic/";
 
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private final CustodyCommands commands;
 
+    /** The monotonic time at which the logged {@link TakeoverDamping} was current. */
+    private long dampingMillis;
+
     public AutomaticTakeover(PrimaryContext context, GroupMirror mirror, CustodyCommands commands) {
         this.context = context;
         this.mirror = mirror;
         this.commands = commands;
+        this.dampingMillis = context.getLoop().getMonotonicMillis();
     }
 
     public void advance(long nowMillis) {
         GroupState state = context.getProposed();
+        updateDamping(nowMillis, state);
         Long periodMillis = findPeriodMillis(state);
         boolean shouldBeArmed = periodMillis != null && isPeerProtected(state);
         if (shouldBeArmed != state.isTakeoverArmed()) {
@@ -80,23 +89,44 @@ public final class AutomaticTakeover {
 
     private boolean hasSilenceLasted(long nowMillis, long periodMillis) {
         long silentMillis = mirror.measureSilenceMillis(nowMillis);
+        int takeoverCount =
+                context.getProposed().getTakeoverDamping().remainingMillis().size();
         return silentMillis >= periodMillis
-                && silentMillis >= periodMillis << Math.min(MAX_DOUBLING_COUNT, countRecentTakeovers());
+                && silentMillis >= periodMillis << Math.min(MAX_DOUBLING_COUNT, takeoverCount);
     }
 
-    private long countRecentTakeovers() {
-        long sinceMillis = context.getLoop().getWallClockMillis() - DAMPING_WINDOW.toMillis();
-        return context.getProposed().getRequests().listCustodyChanges().stream()
-                .filter(event -> event.action().equals("takeover")
-                        && event.operator().equals(AuditEvent.AUTOMATIC_ACTOR)
-                        && event.timeMillis() > sinceMillis)
-                .count();
+    /** No wall clock counts, so time without a primary and the part that a primary has not logged only lengthen the window. */
+    private void updateDamping(long nowMillis, GroupState state) {
+        TakeoverDamping logged = state.getTakeoverDamping();
+        TakeoverDamping updated = logged.subtractTime(nowMillis - dampingMillis);
+        RegionCustody custody = state.getCustody();
+        if (custody.splitBrainRisk()) {
+            updated = countIfAutomatic(updated, custody.current());
+            updated = custody.peer() == null
+                    ? updated
+                    : countIfAutomatic(updated, custody.peer().custody());
+        }
+        if (updated.lastEpoch() != logged.lastEpoch()
+                || updated.remainingMillis().size() != logged.remainingMillis().size()
+                || (!logged.remainingMillis().isEmpty()
+                        && nowMillis - dampingMillis >= DAMPING_LOG_INTERVAL.toMillis())) {
+            dampingMillis = nowMillis;
+            context.propose(new GroupCommand.SetTakeoverDamping(updated));
+        }
+    }
+
+    private static TakeoverDamping countIfAutomatic(TakeoverDamping damping, CustodyRecord custody) {
+        return custody.isActive()
+                        && custody.requestId().startsWith(REQUEST_ID_PREFIX)
+                        && custody.epoch() > damping.lastEpoch()
+                ? damping.addTakeover(custody.epoch(), DAMPING_WINDOW.toMillis())
+                : damping;
     }
 
     /** A forced takeover decides at once. The job API refuses a request ID of this form, so none can collide. */
     private void takeOver(GroupState state) {
         var attempt = new GroupRequest.Attempt(
-                "automatic/" + context.generateId(),
+                REQUEST_ID_PREFIX + context.generateId(),
                 1,
                 context.getLog().getTerm(),
                 state.getCustody().current().epoch(),

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ReleaseCompletion {
     private final PrimaryContext context;
     private final GroupMirror mirror;
+    private final RegionCustody initialCustody;
     private List<RequestTable.Entry> runningEntries = List.of();
     private long listedRecordCount = -1;
     private long blockedSinceMillis;
@@ -34,6 +35,7 @@ final class ReleaseCompletion {
     ReleaseCompletion(PrimaryContext context, GroupMirror mirror) {
         this.context = context;
         this.mirror = mirror;
+        this.initialCustody = context.getCommitted().getCustody();
     }
 
     void advance() {
@@ -55,14 +57,15 @@ final class ReleaseCompletion {
 
     /**
      * A deletion that survives a split is active, by the takeover that the resync needs. The peer can use the name only after a
-     * release, which no command could order, because the group is hidden once its flag has cleared.
+     * release, which no command could order, because the group is hidden once its flag has cleared. A new primary also releases one whose
+     * resync had already ended, as an earlier release left it.
      */
     private void releaseKeptDeletion() {
         GroupState state = context.getProposed();
         RegionCustody custody = state.getCustody();
         if (state.isDeleted()
                 && custody.peer() != null
-                && custody.peer().atFork()
+                && (custody.peer().atFork() || custody.equals(initialCustody))
                 && custody.current().isActive()
                 && !custody.splitBrainRisk()
                 && custody.demotion() == null) {

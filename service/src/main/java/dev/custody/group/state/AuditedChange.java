@@ -82,6 +82,7 @@ public record AuditedChange(
                     GroupCommand.UnguardedWriterCommand _,
                     GroupCommand.SetEnforcement _,
                     GroupCommand.ArmTakeover _,
+                    GroupCommand.SetTakeoverDamping _,
                     GroupCommand.RecordCompleteness _,
                     GroupCommand.RuleOutFork _,
                     GroupCommand.RecordWriteAges _,

@@ -30,15 +30,25 @@ record CustodyTransitions(
         BackupTable backups,
         PeerBranch branch,
         LayerEditor editor) {
-    /** {@code backup} is what the takeover recovers from if there is no snapshot. */
-    RegionCustody applyTakeover(RequestTable.Entry request, UUID takeoverId, @Nullable StoredBackup backup) {
+    /**
+     * {@code backup} is what the takeover recovers from if there is no snapshot. {@code mayKeepFork} is false for the entries of
+     * releases before 0.3.0.
+     */
+    RegionCustody applyTakeover(
+            RequestTable.Entry request, UUID takeoverId, @Nullable StoredBackup backup, boolean mayKeepFork) {
         requests.putEntry(request);
-        if (backup != null) {
+        if (backup != null
+                && mayKeepFork
+                && backup.forkLayerId() == chain.getOldest().layerId()) {
+            // Both regions created the group, and the peer retains the initial snapshot too.
+            chain.replaceHead(
+                    logIndex, backup.layerId(), backup.layout(), backup.label().sealTimeMillis(), editor);
+        } else if (backup != null) {
             // Epoch 0 and a new ID say that the peer has never held this snapshot.
             var snapshot = new Snapshot(takeoverId, null, 0, backup.label().sealTimeMillis(), backup.layout());
             chain.resetTo(new Retained(snapshot, backup.layerId(), SnapshotChain.NEVER));
-        }
-        if (!custody.current().isActive()) {
+            chain.openHead(logIndex, editor);
+        } else if (!custody.current().isActive()) {
             chain.openHead(logIndex, editor);
         }
         Failpoint.DURING_TAKEOVER.notifyHandler(request.requestId());

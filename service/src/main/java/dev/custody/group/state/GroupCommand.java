@@ -309,7 +309,13 @@ public sealed interface GroupCommand {
      * @param estimatedLayerIds the layers whose ages are only lower bounds
      */
     @Stored("RecordWriteAges")
-    record RecordWriteAges(@Stored("ageMillisByLayerId") Map<Long, Long> ageMillisByLayerId, @Stored("estimatedLayerIds") List<Long> estimatedLayerIds) implements GroupCommand {}
+    record RecordWriteAges(
+            @Stored("ageMillisByLayerId") Map<Long, Long> ageMillisByLayerId,
+            @Stored("estimatedLayerIds") List<Long> estimatedLayerIds)
+            implements GroupCommand {}
+
+    @Stored("SetTakeoverDamping")
+    record SetTakeoverDamping(@Stored("damping") TakeoverDamping damping) implements GroupCommand {}
 
     @Stored("ArmTakeover")
     record ArmTakeover(@Stored("armed") boolean armed) implements GroupCommand {}

@@ -64,6 +64,9 @@ public final class GroupState {
     @Stored("takeoverArmed")
     private boolean takeoverArmed;
 
+    @Stored("takeoverDamping")
+    private TakeoverDamping takeoverDamping = TakeoverDamping.NONE;
+
     @Stored("completeUntilMillis")
     private long completeUntilMillis;
 
@@ -163,6 +166,10 @@ public final class GroupState {
     /** Returns whether a standby last heard that the group is protected, and may take over automatically. */
     public boolean isTakeoverArmed() {
         return takeoverArmed;
+    }
+
+    public TakeoverDamping getTakeoverDamping() {
+        return takeoverDamping;
     }
 
     /** Returns the last logged time at which this standby was complete, or 0. */
@@ -422,7 +429,11 @@ public final class GroupState {
                     completeUntilMillis = 0;
                 }
                 custody = beginTransition(editor)
-                        .applyTakeover(takeOver.request(), takeOver.takeoverId(), findLoggedBackup(takeOver));
+                        .applyTakeover(
+                                takeOver.request(),
+                                takeOver.takeoverId(),
+                                findLoggedBackup(takeOver),
+                                takeOver.recoveryBackupId() != null);
                 enforcing |= takeOver.keepsEnforcement();
             }
             case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) -> {
@@ -450,6 +461,7 @@ public final class GroupState {
             case GroupCommand.RuleOutFork(UUID snapshotId) -> ruledOutForkId = snapshotId;
             case GroupCommand.RecordWriteAges _ -> {}
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
+            case GroupCommand.SetTakeoverDamping(TakeoverDamping damping) -> takeoverDamping = damping;
             case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
                 chain.freezeHead(snapshotId, custody.current().epoch(), timeMillis);

@@ -1,0 +1,32 @@
+package dev.custody.group.state;
+
+import dev.custody.model.Stored;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The recent automatic takeovers of both regions.
+ *
+ * @param lastEpoch the epoch of the last one that was counted
+ * @param remainingMillis for how much longer each one counts
+ */
+public record TakeoverDamping(
+        @Stored("lastEpoch") long lastEpoch,
+        @Stored("remainingMillis") List<Long> remainingMillis) {
+    static final TakeoverDamping NONE = new TakeoverDamping(0, List.of());
+
+    public TakeoverDamping addTakeover(long epoch, long windowMillis) {
+        return new TakeoverDamping(
+                epoch,
+                Stream.concat(remainingMillis.stream(), Stream.of(windowMillis)).toList());
+    }
+
+    public TakeoverDamping subtractTime(long elapsedMillis) {
+        return new TakeoverDamping(
+                lastEpoch,
+                remainingMillis.stream()
+                        .map(millis -> millis - elapsedMillis)
+                        .filter(millis -> millis > 0)
+                        .toList());
+    }
+}
