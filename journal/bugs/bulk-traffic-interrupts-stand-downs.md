@@ -1,10 +1,13 @@
-# Bulk traffic to one slow node interrupts stand-downs (open)
+# Bulk traffic to one slow node interrupted stand-downs (H10)
 
 - **Found by** the storm benchmark, and reproduced by an independent, model-run test of lag and status.
 - **Symptom.** With one node of the losing region limited to 8 Mb/s, 90 stand-downs took up to 157 s, or some ended `interrupted`.
-- **Suspected cause.** Heartbeats share the node's network queue with mirror and replication data. The node is suspected, and its groups change primary, which aborts the attempts in flight.
-- **Partial fix.** The limit on [slow paths](slow-node-filled-link-window.md) shortens that queue for the link's traffic. Replication inside the region still queues up to 16 MiB for each follower.
-- **Result.** Four runs took 18 to 27 s. With branches all stand-downs were `done`; without them, 1 and 3 of 90 were still `interrupted`.
-- **What a fix needs.** Flow control by delay on replication, which was not attempted. An automatic retry would break the rule that an interrupted group waits for the operator.
-- **Effect.** No data is lost. An `interrupted` group keeps its custody, and the same command completes it.
-- **Test.** `SlowNodeResyncTest.completesEveryStandDownBesideBulkTraffic`, which is expected to fail.
+- **Cause.** Heartbeats share the node's inbound queue with mirror and replication data. Its groups rightly changed primary, but that counted as a crash, which ends the attempts in flight.
+  The peer's answers queued there too, for longer than the check waited.
+- **Fix.** The limit on [slow paths](slow-node-filled-link-window.md) shortens the queue. A member that deposes a primary whose own heartbeats still arrive starts a term that continues the
+  attempts, as a handover does. The check [waits longer](resync-refused-after-heal.md).
+- **Rejected.** Flow control that keeps the queue below the failure detector's 2 s: one chunk exceeds that on such a node. An automatic retry: after a crash, a group must wait for the operator.
+- **Limit.** A primary whose outbound traffic is delayed as well cannot be told from a crashed one, and its attempts are `interrupted`.
+- **Test.** `SlowNodeResyncTest.completesEveryStandDownBesideBulkTraffic`.
+- **Review of `StormTest`'s fitted limits (T4).** A protected delta on a full link now loses 1.6% to background flows, so the original limit of 5% is back. On busy nodes it loses 1.3 s at 300 MB
+  and 1.5 s at 1,200 MB. That limit of 2 s is still fitted, but now also holds for 16 times the size, which shows that background flows take no share of the rate.

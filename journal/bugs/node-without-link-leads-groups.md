@@ -12,6 +12,6 @@
   their roles at once, every 30 s.
 - **Cost.** The group shows `peer_unreachable` for the few seconds until the handover. A cut ends enforcement up to 2 s later than before. A node that receives
   heartbeats but no messages looks healthy to the others, so it gets its roles back every 30 s and gives them up again; the bound holds meanwhile.
-- **Limit.** In the 3 s before a node notices its loss, an unforced takeover there still proceeds after 2 s without an answer.
+- **Related.** `takeover-skips-peer-check.md` covers the 3 s before a node notices its loss.
 - **Tests.** `PartialLinkFaultTest`: `staysProtectedWhenOneNodeLosesItsPathToThePeer`, `staysMirroredWhenOneNodeReceivesOnlyHeartbeats`,
   `keepsHoldingWritesWhileTheSenderHandsOver`, `refusesUnforcedTakeoverOnANodeWithoutLink`. `handsNothingOverOnAFlappingLink` guards the fix.

@@ -9,5 +9,5 @@
   on the shard's connection, so it was removed as failed. A limit of 8 s was still too short at 16 Mb/s.
 - **Cost.** The slowest replica sets the rate. With one follower at 16 Mb/s, the whole reproduction (320 MiB) took 272 s where it had taken
   135 s, one run each on a loaded machine. If only a busy shard's connection fails, and the heartbeat connection works, the failure detector
-  needs up to 32 s instead of 2 s.
+  needs up to 32 s instead of 2 s. The real transport closes a dead connection first, which makes that [about 5 s](suspected-link-faults.md).
 - **Tests.** `SlowMemberTest`.

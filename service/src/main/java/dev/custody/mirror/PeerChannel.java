@@ -27,7 +27,7 @@ public final class PeerChannel {
     private static final long ANSWER_TIMEOUT_MILLIS = 5_000;
 
     private record FreshQuery(
-            long deadlineMillis, @Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {}
+            LongSupplier deadlineMillis, @Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {}
 
     private final UUID groupId;
     private final String groupName;
@@ -49,6 +49,7 @@ public final class PeerChannel {
     private boolean inContact;
     private long lastContactMillis;
     private long lastReportMillis;
+    private long lastSilentReplicaMillis = Long.MIN_VALUE;
 
     /** The routine query that awaits its answer, or 0. */
     private long pendingQueryId;
@@ -123,17 +124,30 @@ public final class PeerChannel {
         return isRecent;
     }
 
-    /** Calls back with a report that the peer made after this call and under a confirmed term, or null on timeout. */
-    public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
-        readFreshReport(timeout, null, callback);
+    public boolean hasContactAfter(long timeMillis) {
+        return lastContactMillis > timeMillis;
     }
 
-    /** See {@link CustodyQuery} for {@code countedForkId}. */
+    /** Returns whether a replica of the peer was silent at this call, or at an earlier one since {@code timeMillis}. */
+    public boolean hasReplicaBeenSilentSince(long timeMillis) {
+        if (!peerReplicaNodes.stream().allMatch(link::isHeardRecently)) {
+            lastSilentReplicaMillis = loop.getMonotonicMillis();
+        }
+        return lastSilentReplicaMillis >= timeMillis;
+    }
+
+    /** Calls back with a report that the peer made after this call and under a confirmed term, or null on timeout. */
+    public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
+        readFreshReport(() -> timeout, null, callback);
+    }
+
+    /** See {@link CustodyQuery} for {@code countedForkId}. {@code timeout} may change while the query is pending. */
     public void readFreshReport(
-            Duration timeout, @Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {
+            Supplier<Duration> timeout, @Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {
+        long startMillis = loop.getMonotonicMillis();
         freshQueries.put(
                 generateQueryId(),
-                new FreshQuery(loop.getMonotonicMillis() + timeout.toMillis(), countedForkId, callback));
+                new FreshQuery(() -> startMillis + timeout.get().toMillis(), countedForkId, callback));
         sendCount = 0;
         sendPendingQueries();
     }
@@ -237,7 +251,7 @@ public final class PeerChannel {
         }
         for (long queryId : List.copyOf(freshQueries.keySet())) {
             FreshQuery query = freshQueries.get(queryId);
-            if (query != null && nowMillis >= query.deadlineMillis()) {
+            if (query != null && nowMillis >= query.deadlineMillis().getAsLong()) {
                 freshQueries.remove(queryId);
                 verifyContact();
                 query.callback().accept(null);

@@ -48,7 +48,9 @@ final class HandshakeReader extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof SslHandshakeCompletionEvent completion && completion.isSuccess() && timeout.cancel(false)) {
+        if (event instanceof SslHandshakeCompletionEvent completion
+                && completion.isSuccess()
+                && timeout.cancel(false)) {
             timeout = scheduleTimeout(context.channel());
         }
         context.fireUserEventTriggered(event);

@@ -132,6 +132,12 @@ final class NettyNetwork implements Network {
     }
 
     @Override
+    public boolean isHeardRecently(String nodeName) {
+        RemoteNode node = remoteNodes.get(nodeName);
+        return isLocal(nodeName) || (node != null && node.isHeardRecently());
+    }
+
+    @Override
     public boolean isConnected(String nodeName) {
         RemoteNode node = remoteNodes.get(nodeName);
         return isLocal(nodeName) || (node != null && node.isConnected());

@@ -48,6 +48,11 @@ public interface Network {
     /** Returns whether anything, transport heartbeats included, arrived from the node in the last 3 seconds. */
     boolean isReachable(String nodeName);
 
+    /** Like {@link #isReachable}, for the last 2 seconds. It gives an early sign of a failure. */
+    default boolean isHeardRecently(String nodeName) {
+        return isReachable(nodeName);
+    }
+
     /** Returns whether the node is reachable, and the connection that carries messages to it is established. */
     boolean isConnected(String nodeName);
 

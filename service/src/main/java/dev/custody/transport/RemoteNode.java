@@ -64,6 +64,10 @@ final class RemoteNode {
         return ticksSinceReceive < Ticks.TIMEOUT;
     }
 
+    boolean isHeardRecently() {
+        return ticksSinceReceive < Ticks.EARLY_TIMEOUT;
+    }
+
     boolean isConnected() {
         return isReachable() && controlDialer.isConnected();
     }

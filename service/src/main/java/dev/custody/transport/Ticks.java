@@ -11,6 +11,7 @@ final class Ticks {
     static final int DIAL_INTERVAL = 2;
     static final int HEARTBEAT_INTERVAL = 3;
     static final int TIMEOUT = 12;
+    static final int EARLY_TIMEOUT = 8;
 
     /** A bulk connection is closed together with its control connection, so its own timeout is only a fallback. */
     static final int BULK_TIMEOUT = 240;

@@ -25,6 +25,7 @@ import java.util.function.UnaryOperator;
  */
 public final class NetworkFabric {
     private static final long REACHABILITY_TIMEOUT_MILLIS = 3000;
+    private static final long EARLY_TIMEOUT_MILLIS = 2000;
     private static final long BATCH_INTERVAL_MILLIS = 500;
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     private static final Duration MAX_REORDERING_DELAY = Duration.ofMillis(300);
@@ -277,10 +278,18 @@ public final class NetworkFabric {
 
         @Override
         public boolean isReachable(String nodeName) {
+            return isHeardWithin(nodeName, REACHABILITY_TIMEOUT_MILLIS);
+        }
+
+        @Override
+        public boolean isHeardRecently(String nodeName) {
+            return isHeardWithin(nodeName, EARLY_TIMEOUT_MILLIS);
+        }
+
+        private boolean isHeardWithin(String nodeName, long timeoutMillis) {
             Long arrivalMillis = lastArrivalMillis.get(nodeName);
             return nodeName.equals(node.name())
-                    || (arrivalMillis != null
-                            && scheduler.getTimeMillis() - arrivalMillis < REACHABILITY_TIMEOUT_MILLIS);
+                    || (arrivalMillis != null && scheduler.getTimeMillis() - arrivalMillis < timeoutMillis);
         }
 
         @Override

@@ -131,7 +131,9 @@ final class Deployment {
         for (int round = 0; ; round++) {
             long requestMillis = scheduler.getTimeMillis();
             Status status = active.awaitStatus(groupName);
-            if (status.ageSeconds() != null && (status.lagSeconds() == 0 || requestMillis - Math.round(status.ageSeconds() * 1000) > endMillis)) {
+            if (status.ageSeconds() != null
+                    && (status.lagSeconds() == 0
+                            || requestMillis - Math.round(status.ageSeconds() * 1000) > endMillis)) {
                 return;
             }
             assertThat(round).as("rounds until %s is mirrored", groupName).isLessThan(MAX_RESOLUTION_ROUNDS);

@@ -9,6 +9,7 @@ import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.replication.ReplicationMessage;
@@ -97,6 +98,99 @@ final class PartialLinkFaultTest {
                         .runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE)
                         .reason())
                 .isEqualTo(RefusalReason.PEER_ACTIVE);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesUnforcedTakeoverJustAfterANodeFault(NodeFault fault) {
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        injectFault(fault);
+
+        assertThat(pair.south
+                        .runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.PEER_ACTIVE);
+    }
+
+    @Test
+    void refusesUnforcedTakeoverDuringAFailoverOfThePeer() {
+        pair.findPrimary(pair.north).getProcess().loop().pause();
+
+        assertThat(pair.south
+                        .runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.PEER_ACTIVE);
+    }
+
+    @Test
+    void refusesUnforcedTakeoverWhileThePeersCommitsStall() {
+        pair.north.region().getNetwork().setDropFilter(PartialLinkFaultTest::carriesAppendAck);
+
+        assertThat(pair.south
+                        .runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.PEER_ACTIVE);
+    }
+
+    @Test
+    void standsDownToAPeerThatAnswersLateAfterAHeal() {
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        pair.link.setDropFilter(MirrorMessage.class::isInstance);
+        pair.link.healPartitions();
+        pair.scheduler.schedule(Duration.ofSeconds(10), () -> pair.link.setDropFilter(_ -> false));
+
+        assertThat(pair.north
+                        .runJob(GROUP_NAME, JobAction.RESYNC, false, JobTarget.NONE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void takesOverWithoutForceFromAPrimaryWithoutQuorum() {
+        pair.listFollowers(pair.north).forEach(SimulatedNode::crash);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(pair.south
+                        .runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 10, 12, -1, -2, -3, -4, -5, -6, -7, -8, -10, -12})
+    void keepsHoldingWritesWhenOneNodeInEachRegionLosesItsLink(int standbyDelaySeconds) {
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+
+        injectFault(standbyDelaySeconds >= 0 ? NodeFault.SENDER_WITHOUT_LINK : NodeFault.STANDBY_WITHOUT_LINK);
+        pair.scheduler.runFor(Duration.ofSeconds(Math.abs(standbyDelaySeconds)));
+        injectFault(standbyDelaySeconds >= 0 ? NodeFault.STANDBY_WITHOUT_LINK : NodeFault.SENDER_WITHOUT_LINK);
+        pair.scheduler.runFor(Duration.ofSeconds(90));
+
+        assertThat(write).isNotDone();
+        assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitWrite(write);
+        pair.awaitMirrored();
+    }
+
+    @Test
+    void reportsNoResyncWhileTheStandbyLacksItsQuorum() {
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(pair.north, JobAction.RESYNC);
+        pair.awaitStatus(pair.south, status -> status.protection() == Protection.RESYNCING);
+        pair.listFollowers(pair.north).forEach(node -> node.getProcess().loop().pause());
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+
+        for (int remaining = 90; remaining > 0; remaining--) {
+            assertThat(pair.south.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.PEER_UNREACHABLE);
+            pair.scheduler.runFor(Duration.ofMillis(500));
+        }
     }
 
     @Test

@@ -2,9 +2,15 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.mirror.MirrorMessage.CustodyAnswer;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,6 +37,30 @@ class ReseedTest {
     }
 
     @Test
+    void completesWithoutTheLinkAndKeepsWhatTheSenderCountsAsMirrored() {
+        String backupId = reseedWithoutInformingSender();
+        assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).lagSeconds()).isZero();
+
+        assertThat(deleteBackup(backupId).reason()).isEqualTo(RefusalReason.PEER_UNREACHABLE);
+
+        pair.south.forceTakeover(PairFixture.GROUP_NAME);
+        assertThat(pair.south.readImage(PairFixture.GROUP_NAME, null))
+                .isEqualTo(pair.north.readImage(PairFixture.GROUP_NAME, null));
+    }
+
+    @Test
+    void senderStopsClaimingLagBeforeTheBackupIsDeleted() {
+        String backupId = reseedWithoutInformingSender();
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.link.healPartitions();
+
+        assertThat(deleteBackup(backupId).outcome()).isEqualTo(Outcome.DONE);
+        pair.cutLink();
+
+        assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).lagSeconds()).isNull();
+    }
+
+    @Test
     void standbySealsAfterLostSenderIsReplacedByEmptyRegion() {
         pair.writeBytes(pair.north, 4096);
         pair.awaitMirrored();
@@ -46,5 +76,25 @@ class ReseedTest {
 
         pair.south.awaitJobs();
         assertThat(pair.south.awaitDetail(PairFixture.GROUP_NAME).backups()).hasSize(1);
+    }
+
+    /** Returns the ID of the backup. The link is cut afterwards. */
+    private String reseedWithoutInformingSender() {
+        pair.writeBytes(pair.north, 4096);
+        pair.awaitMirrored();
+        pair.link.setDropFilter(message -> switch (message) {
+            case CustodyQuery query -> query.report().record().atFork();
+            case CustodyAnswer answer -> answer.report().record().atFork();
+            default -> false;
+        });
+        CommandResult result = pair.south.runJob(PairFixture.GROUP_NAME, JobAction.RESEED, false, JobTarget.NONE);
+        assertThat(result.outcome()).isEqualTo(Outcome.DONE);
+        pair.cutLink();
+        return result.backupId();
+    }
+
+    private CommandResult deleteBackup(String backupId) {
+        return pair.south.runJob(
+                PairFixture.GROUP_NAME, JobAction.DELETE_BACKUP, false, JobTarget.selectBackup(backupId));
     }
 }

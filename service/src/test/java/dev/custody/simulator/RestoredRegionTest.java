@@ -87,6 +87,29 @@ class RestoredRegionTest {
     }
 
     @Test
+    void reportsNoCommonSnapshotWhenTheSurvivorOfAResyncReturnsFromOldMedia() {
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.awaitMirrored();
+        saveDisks(pair.north);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.awaitMirrored();
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.awaitStatus(pair.north, Status::splitBrainRisk);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.runJob(pair.south, JobAction.RESYNC);
+
+        pair.restartRegion(pair.north, SimulatedNode::rollBackDisk);
+        pair.link.setDropFilter(_ -> false);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.NO_COMMON_SNAPSHOT);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.runJob(pair.south, JobAction.RESEED);
+        pair.awaitMirrored();
+    }
+
+    @Test
     void replacesStagedDeltaThatSenderHasForgotten() {
         saveDisks(pair.north);
         pair.link.setDropFilter(message -> message instanceof DeltaChunk);

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Split groups stand down one after another, while all traffic to one of the losing region's nodes shares a slow queue. */
 final class SlowNodeResyncTest {
@@ -30,9 +29,6 @@ final class SlowNodeResyncTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "heartbeats and commands queue behind the bulk data that is sent to a slow node",
-            withExceptions = AssertionError.class)
     void completesEveryStandDownBesideBulkTraffic() {
         for (int jobIntervalMillis : List.of(100, 250, 500, 750, 1000)) {
             assertStandDownsComplete(DISK_BYTES, Duration.ofMillis(jobIntervalMillis));

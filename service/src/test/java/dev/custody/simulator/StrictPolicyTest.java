@@ -182,6 +182,20 @@ final class StrictPolicyTest {
         pair.scheduler.runFor(Duration.ofSeconds(30));
 
         assertThat(write).isNotDone();
+        assertThat(pair.north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.NONE);
+    }
+
+    @Test
+    void defaultPolicyHoldsWritesOfANewGroupBeforeItsFirstDelta() {
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.north.region().placeGroup("new");
+        pair.north.awaitReply("new", new GroupRequest.ApplySpec(Deployment.createSpec("new", 60_000, false), false));
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+        assertThat(pair.north.awaitStatus("new").writeRestriction()).isEqualTo(WriteRestriction.HELD);
+
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitMirrored(pair.north, "new");
+        assertThat(pair.north.awaitStatus("new").writeRestriction()).isEqualTo(WriteRestriction.NONE);
     }
 
     @ParameterizedTest

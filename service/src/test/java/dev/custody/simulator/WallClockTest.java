@@ -110,10 +110,12 @@ class WallClockTest {
         pair.scheduler.runFor(Duration.ofSeconds(10));
         pair.cutLink();
 
-        String message = pair.south.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE).message();
+        String message = pair.south
+                .runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
+                .message();
 
         assertThat(Double.parseDouble(message.replaceAll(".* ([0-9.]+) s earlier.*", "$1")))
-                .isGreaterThanOrEqualTo(OUTAGE.toSeconds());
+                .isGreaterThanOrEqualTo((double) OUTAGE.toSeconds());
     }
 
     @Test

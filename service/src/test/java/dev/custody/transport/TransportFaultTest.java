@@ -269,7 +269,8 @@ final class TransportFaultTest {
         }
 
         assertThat(frameCount).isLessThan(Ticks.BULK_TIMEOUT / Ticks.BULK_HEARTBEAT_INTERVAL / 2);
-        assertThat(node.<Boolean>queryNetwork(network -> network.isConnected("raw"))).isTrue();
+        assertThat(node.<Boolean>queryNetwork(network -> network.isConnected("raw")))
+                .isTrue();
         RawPeer replacement = establishDial(listener, true);
         node.sendMessage("raw", new Payload(2, true, new byte[100]));
         assertThat(readMessageBody(replacement)).isNotEmpty();

@@ -105,7 +105,9 @@ class ResyncReportsIT {
         REGIONS.forEach(region -> scenario.waitUntilReplicated(region, GROUP_NAMES));
         GroupView.Status restarted = scenario.readStatus(SOUTH, GROUP_NAME);
         assertThat(restarted.divergedBytes()).as("south has no acknowledgement").isPositive();
-        assertThat(restarted.lagSeconds()).as("lagSeconds after a restart of all replicas").isNull();
+        assertThat(restarted.lagSeconds())
+                .as("lagSeconds after a restart of all replicas")
+                .isNull();
 
         long initialLineCount = countLogLines();
         Polling.sleepFor(Duration.ofSeconds(6));

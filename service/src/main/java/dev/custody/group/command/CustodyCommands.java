@@ -122,12 +122,7 @@ public final class CustodyCommands {
             AttemptRun run, GroupRequest.StandDown request, @Nullable UUID countedForkId, @Nullable Long grantedBytes) {
         branchBudget.recordStandDown();
         var check = new PeerCheck(context.getProposed().getBranch().findNewestId(), countedForkId, grantedBytes);
-        Consumer<@Nullable PeerReport> callback = report -> handlePeerReport(run, request, report, check);
-        if (countedForkId == null) {
-            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, callback);
-        } else {
-            mirror.readCountedReport(countedForkId, callback);
-        }
+        mirror.awaitFreshReport(countedForkId, report -> handlePeerReport(run, request, report, check));
     }
 
     /** An answer that a snapshot of the branch has overtaken cannot list it, so the query is repeated. */
@@ -286,8 +281,8 @@ public final class CustodyCommands {
     }
 
     /**
-     * A reseed erases what the peer counts as mirrored. The peer must log that first, or it would understate its lag
-     * for as long as a link cut lasted. It answers a query only after logging the report that the query carries.
+     * A reseed erases what the peer counts as mirrored. A peer that answers logs that first, so it no longer reports the group
+     * as protected once the job is done. For one that does not, the backup stands in for the snapshot.
      */
     private void sealWhenPeerKnows() {
         Demotion demotion = requireNonNull(getCustody().demotion());
@@ -295,13 +290,8 @@ public final class CustodyCommands {
             sealStandDown();
             return;
         }
-        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
-            if (!demotion.equals(getCustody().demotion())) {
-                return;
-            }
-            if (report == null) {
-                sealWhenPeerKnows();
-            } else {
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, _ -> {
+            if (demotion.equals(getCustody().demotion())) {
                 sealStandDown();
             }
         });

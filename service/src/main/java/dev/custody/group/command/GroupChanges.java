@@ -27,6 +27,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -76,7 +77,8 @@ public final class GroupChanges {
             case START_DRILL -> clones.startDrill(run, target, force);
             case HOLD_BACKUP -> setHold(run, getBackup(target), true, target.allCopies());
             case UNHOLD_BACKUP -> setHold(run, getBackup(target), false, target.allCopies());
-            case DELETE_BACKUP -> deleteBackup(run, requireNonNull(backupId), target);
+            case DELETE_BACKUP ->
+                runUnlessPeerReliesOnBackup(run, requireNonNull(backupId), () -> deleteBackup(run, backupId, target));
             case KEEP_BRANCH -> keepBranch(run);
             case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId), target.restoreRequestId());
             case RESTORE_IN_PLACE -> {
@@ -98,6 +100,32 @@ public final class GroupChanges {
             case TAKEOVER, RELEASE, RESYNC, RESEED, FAILOVER ->
                 throw new IllegalArgumentException("action=%s has its own request type".formatted(run.action()));
         }
+    }
+
+    /**
+     * A sender that has not heard of a reseed counts the content of its backup as mirrored, which is true while a takeover can
+     * recover from it. The sender answers a query only after logging the report that the query carries.
+     */
+    private void runUnlessPeerReliesOnBackup(AttemptRun run, String backupId, Runnable deletion) {
+        StoredBackup recoveryBackup = context.getProposed().findRecoveryBackup();
+        if (recoveryBackup == null || !recoveryBackup.label().id().equals(backupId)) {
+            deletion.run();
+            return;
+        }
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+            if (report != null) {
+                deletion.run();
+            } else if (!run.answerIfClosed()) {
+                run.refuseIfPresent(
+                        context.getRules()
+                                .refuse(
+                                        RefusalReason.PEER_UNREACHABLE,
+                                        "{peer} did not answer, and backup " + backupId
+                                                + " is the only state of {group} that {local} can take over from."
+                                                + " Next: restore the link and repeat this command"),
+                        null);
+            }
+        });
     }
 
     private void setPaused(AttemptRun run, boolean paused) {

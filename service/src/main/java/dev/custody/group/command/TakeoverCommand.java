@@ -18,15 +18,11 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
-import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out takeovers, and says what each recovered from. {@link CustodyRules} decides whether they are allowed. */
 record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyCommands commands) {
-    /** A takeover only needs to know whether a peer that seemed reachable still is. */
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
-
     void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
         AttemptRun run = commands.createRun(request.attempt(), JobAction.TAKEOVER, respond);
         if (run.answerIfClosed() || run.refuseIfPresent(new ChangeRules(context).checkNotDrill(), null)) {
@@ -35,7 +31,7 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         if (request.planned() != null) {
             takeOverAsPlanned(run, new PlanRules(context.getRules(), request.planned()));
         } else if (dependsOnPeer(request.force()) && mirror.mayLinkBeUp()) {
-            mirror.readFreshReport(PROBE_TIMEOUT, report -> {
+            mirror.probePeer(report -> {
                 if (!run.answerIfClosed()) {
                     decideTakeover(run, report == null ? null : report.record(), request.force());
                 }

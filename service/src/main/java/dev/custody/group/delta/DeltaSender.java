@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when to take a snapshot and which delta to send. Seeding, catch-up, branches and resyncs are all this path. */
 public final class DeltaSender {
-    public static final Duration COUNT_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(4);
 
     /**
      * A cut is noticed only after 3 s. A delta sent meanwhile waits in the sockets, and competes with the resync when the

@@ -33,7 +33,9 @@ record BranchDescriber(PrimaryContext context, WriteTimes writeTimes) {
                         state.getChain().getHeadLayerId())
                 .dataBytes();
         long remainingBytes = Math.clamp(unmirroredBytes - stagedBytes, 0, divergedBytes);
-        Double ageSeconds = isPeerReachable && writeTimes.isAgeKnownAfter(mirrored.layerId()) ? writeTimes.measureAgeAfter(mirrored.layerId()) / 1000.0 : null;
+        Double ageSeconds = isPeerReachable && writeTimes.isAgeKnownAfter(mirrored.layerId())
+                ? writeTimes.measureAgeAfter(mirrored.layerId()) / 1000.0
+                : null;
         return new PeerBranchStatus(
                 ageSeconds, divergedBytes - remainingBytes, remainingBytes, heldBytes, heldTimeMillis);
     }

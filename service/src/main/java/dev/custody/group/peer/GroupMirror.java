@@ -39,6 +39,11 @@ public final class GroupMirror {
     /** Long enough for connections to be established just after the link heals or this process starts. */
     public static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
 
+    /** Above the longest round trip, and the time in which {@link Network#isHeardRecently} notices a failure. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(2_500);
+
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(PeerSilence.MAX_FAILOVER_MILLIS);
+
     /** Covers a resent query, and is shorter than the API's timeout for a status. */
     private static final long MAX_FIRST_CONTACT_MILLIS = 1_500;
 
@@ -246,10 +251,32 @@ public final class GroupMirror {
         linkHandover.runUnlessHandedOver(() -> channel.readFreshReport(timeout, callback));
     }
 
-    /** The peer counts its data since {@code forkSnapshotId} for this report. */
-    public void readCountedReport(UUID forkSnapshotId, Consumer<@Nullable PeerReport> callback) {
-        linkHandover.runUnlessHandedOver(() ->
-                channel.readFreshReport(PEER_CHECK_TIMEOUT.plus(DeltaSender.COUNT_TIMEOUT), forkSnapshotId, callback));
+    /**
+     * Like {@link #readFreshReport}, but while the link may be up, it also waits through a failover, a slow node or a node
+     * without a link, in either region. The peer counts its data since {@code countedForkId}, unless that is null.
+     */
+    public void awaitFreshReport(@Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {
+        linkHandover.runUnlessHandedOver(() -> channel.readFreshReport(
+                () -> mayLinkBeUp() ? FAILOVER_TIMEOUT : PEER_CHECK_TIMEOUT, countedForkId, callback));
+    }
+
+    /**
+     * Calls back with any answer that the peer gives from now on, or with null. It waits through a failover only if one of the
+     * peer's replicas is silent, because a takeover must be quick.
+     */
+    public void probePeer(Consumer<@Nullable PeerReport> callback) {
+        linkHandover.runUnlessHandedOver(() -> {
+            long probeMillis = context.getLoop().getMonotonicMillis();
+            // A peer whose commits are slow answers only routine queries.
+            channel.verifyContact();
+            channel.readFreshReport(
+                    () -> channel.hasReplicaBeenSilentSince(probeMillis) && mayLinkBeUp()
+                            ? FAILOVER_TIMEOUT
+                            : PROBE_TIMEOUT,
+                    null,
+                    report -> callback.accept(
+                            report == null && channel.hasContactAfter(probeMillis) ? findAnsweredReport() : report));
+        });
     }
 
     public boolean isPeerReachable() {

@@ -80,6 +80,9 @@ public final class LagControl {
     }
 
     public WriteRestriction computeRestriction() {
+        if (!context.getCommitted().getCustody().current().isActive()) {
+            return WriteRestriction.NONE;
+        }
         if (!isWithinObjective()) {
             return WriteRestriction.HELD;
         }
@@ -149,9 +152,17 @@ public final class LagControl {
                         .getCustody()
                         .current()
                         .equals(context.getCommitted().getCustody().current())
-                && mirror.computeMirrorState() == Protection.PROTECTED
+                && (mirror.computeMirrorState() == Protection.PROTECTED || isSeedingNewGroup())
                 && mirror.canSendDeltas()
-                && mirror.measureAgeMillis() + throttle.getBacklogMillis() + marginMillis <= spec.rpoMillis();
+                && mirror.measureMaxAgeMillis() <= spec.rpoMillis() - throttle.getBacklogMillis() - marginMillis;
+    }
+
+    /** Writers that start before the first delta has arrived could otherwise outrun the link without a bound. */
+    private boolean isSeedingNewGroup() {
+        GroupState state = context.getCommitted();
+        return mirror.computeMirrorState() == Protection.SEEDING
+                && state.getChain().getOldest().snapshot().isInitial()
+                && !state.getCustody().splitBrainRisk();
     }
 
     private boolean mayKeepEnforcing(long nowMillis) {
@@ -165,6 +176,7 @@ public final class LagControl {
         return switch (mirror.computeMirrorState()) {
             case PROTECTED, CATCHING_UP -> mirror.canSendDeltas() || awaitsHandoverEnd;
             case STANDBY_FULL -> true;
+            case SEEDING -> isSeedingNewGroup();
             case PEER_UNREACHABLE ->
                 nowMillis - startMillis < START_GRACE_MILLIS
                         || ((mirror.isLinkUp() || mirror.getLinkHandover().isHandoverExpected())

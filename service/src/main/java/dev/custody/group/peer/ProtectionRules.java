@@ -36,6 +36,11 @@ record ProtectionRules(PrimaryContext context, GroupMirror mirror) {
         if (peer == null || !isPeerAvailable) {
             return peer == null && mirror.isLinkUp() ? Protection.SEEDING : Protection.PEER_UNREACHABLE;
         }
+        if (!custody.current().isStandby()
+                && peer.custody().isStandby()
+                && context.getCommitted().findDeltaBase() == null) {
+            return Protection.NO_COMMON_SNAPSHOT;
+        }
         if (custody.atFork() || peer.atFork()) {
             boolean isPeerFull = peer.atFork() && peerReport != null && !peerReport.hasSpace();
             return isPeerFull ? Protection.STANDBY_FULL : Protection.RESYNCING;

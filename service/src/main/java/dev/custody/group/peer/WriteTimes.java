@@ -57,7 +57,9 @@ public final class WriteTimes {
         loggedTimes.forEach((layerId, wallClockMillis) -> firstWritesByLayerId.putIfAbsent(
                 layerId,
                 new FirstWrite(
-                        wallClockMillis, Math.min(seenMillis, toMonotonicMillis(wallClockMillis)), arrivalMillis == null)));
+                        wallClockMillis,
+                        Math.min(seenMillis, toMonotonicMillis(wallClockMillis)),
+                        arrivalMillis == null)));
         for (long layerId : List.copyOf(firstWritesByLayerId.keySet())) {
             if (!loggedTimes.containsKey(layerId)) {
                 mergeWrite(layerId, Objects.requireNonNull(firstWritesByLayerId.remove(layerId)), loggedTimes.keySet());
@@ -72,18 +74,20 @@ public final class WriteTimes {
     /** Takes the primary's {@link #describeAges}. An age only rises. An entry without {@code arrivalMillis} ends no estimate. */
     public void recordAges(GroupCommand.RecordWriteAges ages, @Nullable Long arrivalMillis) {
         if (arrivalMillis != null) {
-            firstWritesByLayerId.replaceAll((layerId, write) -> ages.ageMillisByLayerId().containsKey(layerId)
-                    ? new FirstWrite(write.wallClockMillis(), write.monotonicMillis(), false)
-                    : write);
+            firstWritesByLayerId.replaceAll(
+                    (layerId, write) -> ages.ageMillisByLayerId().containsKey(layerId)
+                            ? new FirstWrite(write.wallClockMillis(), write.monotonicMillis(), false)
+                            : write);
         }
         long endMillis = Objects.requireNonNullElse(arrivalMillis, loop.getMonotonicMillis());
-        ages.ageMillisByLayerId().forEach((layerId, ageMillis) -> mergeWrite(
-                layerId,
-                new FirstWrite(
-                        loop.getWallClockMillis() - ageMillis,
-                        endMillis - ageMillis,
-                        ages.estimatedLayerIds().contains(layerId)),
-                firstWritesByLayerId.keySet()));
+        ages.ageMillisByLayerId()
+                .forEach((layerId, ageMillis) -> mergeWrite(
+                        layerId,
+                        new FirstWrite(
+                                loop.getWallClockMillis() - ageMillis,
+                                endMillis - ageMillis,
+                                ages.estimatedLayerIds().contains(layerId)),
+                        firstWritesByLayerId.keySet()));
         recordChain(arrivalMillis);
     }
 
@@ -94,7 +98,8 @@ public final class WriteTimes {
         return new GroupCommand.RecordWriteAges(
                 ageMillisByLayerId,
                 ageMillisByLayerId.keySet().stream()
-                        .filter(layerId -> Objects.requireNonNull(firstWritesByLayerId.get(layerId)).isEstimate())
+                        .filter(layerId -> Objects.requireNonNull(firstWritesByLayerId.get(layerId))
+                                .isEstimate())
                         .toList());
     }
 
