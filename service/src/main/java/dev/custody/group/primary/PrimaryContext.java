@@ -12,6 +12,7 @@ import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
+import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.PayloadSharing;
@@ -88,6 +89,11 @@ public final class PrimaryContext {
     String getHomeNode() {
         return requireNonNullElse(shard.catalog().findPlacement(getGroupId()), placement)
                 .homeNode();
+    }
+
+    public List<NodeId> listInSyncMembers() {
+        return requireNonNullElse(shard.catalog().findPlacement(getGroupId()), placement)
+                .inSync();
     }
 
     /** Returns whether this is the primary of {@code term}, or has succeeded it through handovers alone. */
