@@ -16,6 +16,8 @@ That left a hole punched in both files, which read as zeroes until the next reco
 bitmap of the checksum pages in use, each hole in those pages has a marker (`HoleMarkers`), and a read that reaches a 0 there fails. Old data gets
 its markers from its first recount. A disk that drops a synced write to both files still shows the previous version, as any rolled-back disk does.
 
+**Failed attempt.** A page that already had its markers was not written again. After a kill they could be unsynced, and a power loss then looked like damage.
+
 **Rejected.** A recount inside the fold would make writers wait for 2 GiB of reads per TiB. A count per page is uncertain while a fold runs. A list of
 allocated extents has no bound on a fragmented disk.
 

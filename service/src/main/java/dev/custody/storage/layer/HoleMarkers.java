@@ -94,17 +94,13 @@ final class HoleMarkers {
                 context.readBytes(fileName, pageStart * ENTRY_BYTES, ENTRIES_PER_PAGE * ENTRY_BYTES));
     }
 
-    /** Writes {@code entries} with a marker in place of each 0, if there is any. */
+    /** Writes {@code entries} with a marker in place of each 0. Markers that a killed process left may not be durable. */
     private void writeMarkers(String fileName, long from, ByteBuffer entries) {
-        boolean hasHole = false;
         for (int offset = 0; offset < entries.limit(); offset += ENTRY_BYTES) {
             if (entries.getLong(offset) == 0) {
                 entries.putLong(offset, ENTRY);
-                hasHole = true;
             }
         }
-        if (hasHole) {
-            output.write(fileName, from * ENTRY_BYTES, entries);
-        }
+        output.write(fileName, from * ENTRY_BYTES, entries);
     }
 }

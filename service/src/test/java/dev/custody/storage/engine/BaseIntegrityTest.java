@@ -93,8 +93,10 @@ class BaseIntegrityTest {
         assertThatThrownBy(() -> fixture.read(ROOT, 1, 1)).isInstanceOf(CorruptDataException.class);
     }
 
-    @Test
-    void marksHolesOfEarlierReleaseAfterStart() {
+    /** The first start is killed after {@code changeCount} changes, which can leave its markers unsynced. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 100})
+    void marksHolesOfEarlierReleaseAfterStart(int changeCount) {
         volume.truncateFile(fixture.getOnlyFile(FileKind.BASE_CHECKSUMS), BLOCK_COUNT * ENTRY_BYTES);
         Manifest manifest = Manifest.readOrCreate(volume, new Random(1));
         GroupImage image = GroupImage.decode(manifest.groupImages().getFirst());
@@ -104,7 +106,14 @@ class BaseIntegrityTest {
                 .encode();
         new Manifest(manifest.salt(), manifest.firstSegmentNumber(), List.of(releasedImage)).writeDurably(volume);
         fixture.restart();
-        fixture.finishBackgroundWork();
+        volume.failAfter(changeCount);
+        try {
+            fixture.finishBackgroundWork();
+            volume.failAfter(Long.MAX_VALUE);
+        } catch (InMemoryVolume.InjectedFailure _) {
+            fixture.restart();
+            fixture.finishBackgroundWork();
+        }
         volume.crash(new Random(1));
         fixture.restart();
         assertThat(fixture.readVersions(ROOT)).hasSize(BLOCK_COUNT);
