@@ -14,7 +14,7 @@ public record AuditReader(ApiClient region) {
     private static final int MAX_PAGE_SIZE = 10_000;
 
     /** Returns up to {@code limit} distinct events, most recently recorded first. {@code filters} are query parameters. */
-    public List<AuditEvent> listEvents(Map<String, String> filters, int limit) {
+    public List<AuditEvent> listEvents(Map<String, String> filters, long limit) {
         String query = filters.entrySet().stream()
                 .map(filter ->
                         "&" + filter.getKey() + "=" + URLEncoder.encode(filter.getValue(), StandardCharsets.UTF_8))
@@ -22,7 +22,7 @@ public record AuditReader(ApiClient region) {
         Map<String, AuditEvent> eventsById = new LinkedHashMap<>();
         String cursor = "";
         while (eventsById.size() < limit) {
-            int pageSize = Math.min(limit - eventsById.size(), MAX_PAGE_SIZE);
+            long pageSize = Math.min(limit - eventsById.size(), MAX_PAGE_SIZE);
             AuditPage page = region.sendRequest("/v1/audit?limit=" + pageSize + query + cursor, null, AuditPage.class);
             page.events().forEach(event -> eventsById.putIfAbsent(event.id(), event));
             if (page.nextCursor() == null) {

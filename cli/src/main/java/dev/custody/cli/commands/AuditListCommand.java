@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
 @Command(name = "list", description = "List changing requests and custody changes, newest first.")
 final class AuditListCommand extends ClusterCommand {
     private static final int MAX_DETAIL_COLUMN_WIDTH = 80;
+    private static final int DEFAULT_LIMIT = 100;
 
     record Entry(String region, @JsonUnwrapped AuditEvent event) {}
 
@@ -46,8 +47,8 @@ final class AuditListCommand extends ClusterCommand {
     @Option(names = "--until", paramLabel = "TIME", description = "Before this time.")
     private @Nullable Instant until;
 
-    @Option(names = "--limit", paramLabel = "COUNT", defaultValue = "100", description = "Per region. Default: 100.")
-    private int limit;
+    @Option(names = "--limit", paramLabel = "COUNT", description = "Per region. Default: 100, or all with --since.")
+    private @Nullable Integer requestedLimit;
 
     @Override
     boolean acceptsPartialAnswers() {
@@ -56,14 +57,21 @@ final class AuditListCommand extends ClusterCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
+        int limit = Objects.requireNonNullElse(requestedLimit, since == null ? DEFAULT_LIMIT : Integer.MAX_VALUE);
         if (limit < 1) {
             throw new CommandException(ExitCode.USAGE, "--limit=%d must be at least 1".formatted(limit));
         }
         RegionResponses<List<AuditEvent>> lists = reportFailures(regionFilter
                 .restrictClient(cluster)
-                .queryRegions(region -> new AuditReader(region).listEvents(collectFilters(), limit)));
+                .queryRegions(region -> new AuditReader(region).listEvents(collectFilters(), limit + 1L)));
+        lists.responses().forEach((region, events) -> {
+            if (events.size() > limit) {
+                output.printWarning("%s has more than %d matching events, and the older ones are omitted; raise --limit"
+                        .formatted(region, limit));
+            }
+        });
         List<Entry> entries = lists.responses().entrySet().stream()
-                .flatMap(list -> list.getValue().stream().map(event -> new Entry(list.getKey(), event)))
+                .flatMap(list -> list.getValue().stream().limit(limit).map(event -> new Entry(list.getKey(), event)))
                 .sorted(Comparator.comparingLong(entry -> -entry.event().timeMillis()))
                 .toList();
         output.printResult(Map.of("events", entries), () -> entries.isEmpty() ? "no events" : formatRows(entries));
