@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MemberSelectorTest {
     @Test
-    void selectsAServingMemberUnlessTheNodeHasItsOwn(@TempDir Path directory) throws IOException {
+    void selectsAServingMemberButPrefersTheNodesOwn(@TempDir Path directory) throws IOException {
         try (var members = new TestEnsemble(directory, "a", "b", "c")) {
             members.startMembers("a", "b", "c");
             members.awaitServing();
@@ -23,7 +23,14 @@ class MemberSelectorTest {
                 assertThat(selector.next(TestEnsemble.TIMEOUT.toMillis()).getPort())
                         .isNotEqualTo(stoppedPort);
             }
-            assertThat(new MemberSelector(ensemble, "a").next(0).getPort()).isEqualTo(stoppedPort);
+
+            var memberSelector = new MemberSelector(ensemble, "a");
+            assertThat(memberSelector.next(0).getPort()).isEqualTo(stoppedPort);
+            assertThat(memberSelector.next(TestEnsemble.TIMEOUT.toMillis()).getPort())
+                    .as("once the member's own server has timed out")
+                    .isNotEqualTo(stoppedPort);
+            memberSelector.onConnected();
+            assertThat(memberSelector.next(0).getPort()).isEqualTo(stoppedPort);
         }
     }
 }
