@@ -19,7 +19,7 @@ public interface NodeMonitor {
     /** Returns whether the node has started, reaches a ZooKeeper quorum, and is not shutting down. */
     boolean isReady();
 
-    /** Returns the age of the region's caches while the node reaches no ZooKeeper quorum, and otherwise null. */
+    /** Returns the age of the region's caches if no ZooKeeper quorum confirms them, and otherwise null. It may block. */
     @Nullable
     Double findCacheAgeSeconds();
 

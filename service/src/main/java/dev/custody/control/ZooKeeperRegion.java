@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -32,6 +33,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private static final Duration CANDIDACY_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(5);
     private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MAX_CACHE_AGE = SYNCHRONIZATION_INTERVAL.multipliedBy(2);
+    private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
     private final String name;
     private final CuratorFramework curator;
@@ -81,7 +84,9 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
             reloadCaches();
             caches.synchronizeAll();
         });
-        sessionWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, this::recordSynchronization);
+        sessionWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, () -> {
+            var _ = recordSynchronization();
+        });
     }
 
     /** Publishes this node as registered and live, replacing what an earlier boot left, and keeps it so. */
@@ -155,6 +160,16 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     /** Returns false while this node is cut off from a ZooKeeper quorum, and its caches may be outdated. */
     public boolean isConnected() {
         return StoreClient.findConnectedHandle(curator) != null;
+    }
+
+    /** Returns whether the caches are current. After a pause of this process they are behind a live session, so it may block. */
+    public boolean refreshCaches() {
+        return isConnected()
+                && (getCacheAge().compareTo(MAX_CACHE_AGE) < 0
+                        || recordSynchronization()
+                                .handle((_, failure) -> failure == null)
+                                .completeOnTimeout(false, REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                                .join());
     }
 
     /** Returns the time since the ZooKeeper leader last confirmed that the caches were current. */
@@ -270,9 +285,9 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     }
 
     /** A session's callbacks run in order, so the cache that is loaded last stands for all. */
-    private void recordSynchronization() {
+    private CompletableFuture<Void> recordSynchronization() {
         long startNanos = System.nanoTime();
-        var _ = caches.placements().synchronizeValues().thenRun(() -> synchronizedNanos = startNanos);
+        return caches.placements().synchronizeValues().thenRun(() -> synchronizedNanos = startNanos);
     }
 
     private void reloadCaches() {

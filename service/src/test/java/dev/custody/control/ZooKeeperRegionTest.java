@@ -56,6 +56,31 @@ class ZooKeeperRegionTest {
     }
 
     @Test
+    void cachesThatLagBehindALiveSessionAreNotCurrent() throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        var resumption = new CompletableFuture<Void>();
+        Thread testThread = Thread.currentThread();
+        // Suspends the thread that updates the caches. A new listener is first called by its caller.
+        node.addTopologyListener(() -> {
+            if (Thread.currentThread() != testThread) {
+                resumption.join();
+            }
+        });
+        try {
+            region.startNode("n4").createGroups(List.of("orders")).join();
+            await().atMost(TIMEOUT).until(() -> node.getCacheAge().toSeconds() >= 2);
+
+            assertThat(node.findPlacement("orders")).isNull();
+            assertThat(node.refreshCaches()).isFalse();
+        } finally {
+            resumption.complete(null);
+        }
+
+        await().atMost(TIMEOUT).until(node::refreshCaches);
+        assertThat(node.findPlacement("orders")).isNotNull();
+    }
+
+    @Test
     void pairsOnceAndThenOnlyRefreshesAddresses() throws InterruptedException {
         Region node = region.startNode("n1");
         RegionIdentity movedPeer =

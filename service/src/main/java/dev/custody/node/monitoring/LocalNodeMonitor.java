@@ -66,7 +66,9 @@ public final class LocalNodeMonitor implements NodeMonitor {
 
     @Override
     public @Nullable Double findCacheAgeSeconds() {
-        return node.region().isConnected() ? null : node.region().getCacheAge().toMillis() / 1000.0;
+        return node.region().refreshCaches()
+                ? null
+                : node.region().getCacheAge().toMillis() / 1000.0;
     }
 
     @Override
