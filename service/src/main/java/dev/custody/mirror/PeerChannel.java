@@ -124,6 +124,16 @@ public final class PeerChannel {
         return isRecent;
     }
 
+    /** Returns whether enough of the peer's replicas for a commit send heartbeats. */
+    public boolean reachesPeerQuorum() {
+        return peerReplicaNodes.stream().filter(link::isReachable).count() > 1;
+    }
+
+    /** Lists the peer's replicas to which this node's bulk messages are lost. */
+    public List<String> listStalledReplicas() {
+        return peerReplicaNodes.stream().filter(link::isBulkPathStalled).toList();
+    }
+
     public boolean hasContactAfter(long timeMillis) {
         return lastContactMillis > timeMillis;
     }
@@ -238,8 +248,7 @@ public final class PeerChannel {
     /** A primary that has lost its followers still sends node heartbeats, but answers nothing. */
     private void verifyContactIfQuorumIsLost() {
         boolean wasReachable = isPeerQuorumReachable;
-        isPeerQuorumReachable =
-                peerReplicaNodes.stream().filter(link::isReachable).count() > 1;
+        isPeerQuorumReachable = reachesPeerQuorum();
         if (wasReachable && !isPeerQuorumReachable) {
             verifyContact();
         }

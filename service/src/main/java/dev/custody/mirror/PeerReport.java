@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaNodes the nodes that store a delta in the sender's region, its primary first
  * @param backlog null unless the sender is transferring a delta to its standby
  * @param unguardedWriters the clients that could write stale data if the sender, a standby, became active
+ * @param stalledNodes the receiver's replicas to which the sender's bulk messages are lost
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -40,6 +41,7 @@ public record PeerReport(
         @Wire(13) BranchReport branch,
         @Wire(20) List<String> replicaNodes,
         @Wire(21) @Nullable DeltaBacklog backlog,
+        @Wire(22) List<String> stalledNodes,
         @Wire(30) List<String> unguardedWriters) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
@@ -62,6 +64,7 @@ public record PeerReport(
                 branch,
                 replicaNodes,
                 backlog,
+                stalledNodes,
                 unguardedWriters);
     }
 }

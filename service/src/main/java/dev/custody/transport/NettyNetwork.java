@@ -138,6 +138,12 @@ final class NettyNetwork implements Network {
     }
 
     @Override
+    public boolean isBulkPathStalled(String nodeName) {
+        RemoteNode node = remoteNodes.get(nodeName);
+        return node != null && node.isBulkPathStalled();
+    }
+
+    @Override
     public boolean isConnected(String nodeName) {
         RemoteNode node = remoteNodes.get(nodeName);
         return isLocal(nodeName) || (node != null && node.isConnected());

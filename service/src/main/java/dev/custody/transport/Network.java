@@ -53,6 +53,11 @@ public interface Network {
         return isReachable(nodeName);
     }
 
+    /** Returns whether bulk messages to a node of the peer region are lost although others arrive, as with a wrong MTU. */
+    default boolean isBulkPathStalled(String nodeName) {
+        return false;
+    }
+
     /** Returns whether the node is reachable, and the connection that carries messages to it is established. */
     boolean isConnected(String nodeName);
 

@@ -39,6 +39,9 @@ final class RemoteNode {
     /** Set from a bulk connection's stall until the next control connection, so that a path that loses large packets stays cut. */
     private boolean padsHandshakes;
 
+    /** On the link, only bulk handshakes are padded. This counts from a stall until one of them succeeds, and is otherwise 0. */
+    private long bulkStallTicks;
+
     RemoteNode(
             ShardLoops loops,
             NodeId localNode,
@@ -66,6 +69,10 @@ final class RemoteNode {
 
     boolean isHeardRecently() {
         return ticksSinceReceive < Ticks.EARLY_TIMEOUT;
+    }
+
+    boolean isBulkPathStalled() {
+        return bulkStallTicks > Ticks.TIMEOUT;
     }
 
     boolean isConnected() {
@@ -155,7 +162,10 @@ final class RemoteNode {
         if (++ticksSinceStripeUse > Ticks.STRIPE_IDLE_TIMEOUT && bulkDialers.size() > 1) {
             bulkDialers.removeLast().closeChannels();
         }
-        if (scope == Transport.Scope.LINK) {
+        if (scope == Transport.Scope.LINK && (bulkStallTicks > 0 || bulkDialers.stream().anyMatch(Dialer::isStalled))) {
+            if (bulkStallTicks++ == 0) {
+                LOG.warn("dialing node {} again: it answers heartbeats but receives no data; check the MTU", name);
+            }
             // The regions still exchange messages, and closing the control connection would look like a cut.
             bulkDialers.stream().filter(Dialer::isStalled).forEach(Dialer::closeChannels);
         }
@@ -176,7 +186,7 @@ final class RemoteNode {
         NettyEventLoop channelLoop =
                 scope == Transport.Scope.REGION && bulkDialers.isEmpty() ? loop : loops.selectBulkLoop();
         bulkDialers.add(
-                new Dialer(loop, channelLoop, scope, security, this::recordEstablished, _ -> _ -> this::recordReceive));
+                new Dialer(loop, channelLoop, scope, security, this::handleBulkEstablished, _ -> _ -> this::recordReceive));
     }
 
     private void handleAcceptedEstablished(NodeId sender) {
@@ -202,16 +212,22 @@ final class RemoteNode {
         bulkDialers.forEach(this::startDial);
     }
 
+    private void handleBulkEstablished() {
+        bulkStallTicks = 0;
+        recordEstablished();
+    }
+
     private void startDial(Dialer dialer) {
         if (address != null && regionIds != null) {
+            boolean isBulk = !dialer.equals(controlDialer);
             var handshake = new Handshake(
                     regionIds.local(),
                     localNode,
                     name,
                     shardIndex,
-                    !dialer.equals(controlDialer),
+                    isBulk,
                     dialer.usesBulkLoop(),
-                    padsHandshakes ? new byte[Handshake.PADDING_BYTES] : null);
+                    padsHandshakes || (isBulk && bulkStallTicks > 0) ? new byte[Handshake.PADDING_BYTES] : null);
             dialer.dialTarget(new Dialer.Target(address, regionIds, handshake));
         }
     }

@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import java.time.Duration;
@@ -51,6 +52,26 @@ final class BatchedHeartbeatTest extends GroupFixture {
         runForSeconds(1);
 
         assertThat(history.getReadCount()).isZero();
+    }
+
+    @Test
+    void readsAsSoonAsALapsedLeaseReturnsAlthoughNoRoundIsConfirmed() {
+        runForSeconds(2);
+        ReplicaNode primary = region.getNode("n1");
+        region.getFabric().setDropFilter(message -> message instanceof ReplicationBatch
+                || (message instanceof LeaseReply reply && reply.requesterBootId() == primary.getNodeId().bootId()));
+        long initialReadCount = history.getReadCount();
+        // The first read that is not answered at once has found the lease lapsed.
+        for (long readCount = initialReadCount; history.getReadCount() == readCount; readCount++) {
+            region.getScheduler().runFor(Duration.ofMillis(10));
+            primary.findStateMachine(groupId).readUnderLease();
+        }
+        long expectedReadCount = history.getReadCount() + 1;
+
+        region.getFabric().setDropFilter(ReplicationBatch.class::isInstance);
+        runForSeconds(2);
+
+        assertThat(history.getReadCount()).isEqualTo(expectedReadCount);
     }
 
     @Test

@@ -26,6 +26,7 @@ import java.util.function.UnaryOperator;
 public final class NetworkFabric {
     private static final long REACHABILITY_TIMEOUT_MILLIS = 3000;
     private static final long EARLY_TIMEOUT_MILLIS = 2000;
+    private static final long BULK_STALL_TIMEOUT_MILLIS = 18_000;
     private static final long BATCH_INTERVAL_MILLIS = 500;
     private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
     private static final Duration MAX_REORDERING_DELAY = Duration.ofMillis(300);
@@ -34,6 +35,8 @@ public final class NetworkFabric {
     private static final class Route {
         boolean blocked;
         boolean dropsMessages;
+        boolean dropsBulkMessages;
+        long bulkStallMillis = Long.MAX_VALUE;
         long lastDeliveryMicros;
         final Map<Integer, Long> lastBulkDeliveryMicrosByStripe = new HashMap<>();
     }
@@ -129,6 +132,11 @@ public final class NetworkFabric {
     /** Drops the messages in one direction for good, but not the heartbeats, which have a connection of their own. */
     public void dropMessages(String sender, String receiver) {
         getRoute(sender, receiver).dropsMessages = true;
+    }
+
+    /** Drops the bulk messages in one direction for good, as a wrong MTU does. The sender notices that after its first. */
+    public void dropBulkMessages(String sender, String receiver) {
+        getRoute(sender, receiver).dropsBulkMessages = true;
     }
 
     public void setInboundQueue(String receiver, InboundQueue queue) {
@@ -286,6 +294,12 @@ public final class NetworkFabric {
             return isHeardWithin(nodeName, EARLY_TIMEOUT_MILLIS);
         }
 
+        @Override
+        public boolean isBulkPathStalled(String nodeName) {
+            Route route = routes.get(new RouteKey(node.name(), nodeName));
+            return route != null && scheduler.getTimeMillis() >= route.bulkStallMillis;
+        }
+
         private boolean isHeardWithin(String nodeName, long timeoutMillis) {
             Long arrivalMillis = lastArrivalMillis.get(nodeName);
             return nodeName.equals(node.name())
@@ -314,6 +328,10 @@ public final class NetworkFabric {
                     || route.blocked
                     || (route.dropsMessages && message != null)
                     || !addressableNodes.contains(nodeName)) {
+                return;
+            }
+            if (route.dropsBulkMessages && message != null && message.isBulk()) {
+                route.bulkStallMillis = Math.min(route.bulkStallMillis, scheduler.getTimeMillis() + BULK_STALL_TIMEOUT_MILLIS);
                 return;
             }
             long arrivalMicros = drawDeliveryMicros(route, message);

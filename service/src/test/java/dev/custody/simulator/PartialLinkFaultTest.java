@@ -73,6 +73,56 @@ final class PartialLinkFaultTest {
         assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysMirroredWhenOneNodeLosesLargePackets(boolean isSender) {
+        String faultyNode = pair.findPrimary(isSender ? pair.north : pair.south).getName();
+        for (String peerNode : isSender ? southNodes : northNodes) {
+            pair.link.dropBulkMessages(faultyNode, peerNode);
+            pair.link.dropBulkMessages(peerNode, faultyNode);
+        }
+
+        for (int remaining = 60; remaining > 0; remaining--) {
+            pair.writeBytes(pair.north, BLOCK_BYTES);
+            pair.scheduler.runFor(Duration.ofSeconds(5));
+            assertThat(pair.north.awaitStatus(GROUP_NAME).ageSeconds()).isLessThan(55);
+        }
+
+        assertThat(sumTerms()).as("the role does not return to the faulty node").isLessThanOrEqualTo(6);
+    }
+
+    @Test
+    void stopsHandingOverWhenTheWholeLinkLosesLargePackets() {
+        northNodes.forEach(sender -> southNodes.forEach(receiver -> pair.link.dropBulkMessages(sender, receiver)));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofMinutes(10));
+        long terms = sumTerms();
+
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofMinutes(5));
+
+        assertThat(sumTerms()).isEqualTo(terms);
+        assertThat(write).isNotDone();
+        assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
+    }
+
+    @Test
+    void holdsWritesWhileTheStandbysNewPrimaryAwaitsASlowCommit() {
+        pair.enableAutomaticTakeover(Duration.ofHours(1));
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+
+        pair.south.region().getNetwork().setDropFilter(PartialLinkFaultTest::carriesAppendAck);
+        pair.findPrimary(pair.south).crash();
+        pair.scheduler.runFor(Duration.ofSeconds(43));
+        pair.south.region().getNetwork().setDropFilter(_ -> false);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(write).isNotDone();
+    }
+
     @Test
     void keepsHoldingWritesWhileTheSenderHandsOver() {
         pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);

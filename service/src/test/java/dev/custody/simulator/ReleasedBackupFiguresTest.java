@@ -137,6 +137,7 @@ final class ReleasedBackupFiguresTest {
                 new BranchReport(false, List.of(), offer, null, BackupUsage.NONE),
                 List.of(),
                 null,
+                List.of(),
                 List.of());
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);

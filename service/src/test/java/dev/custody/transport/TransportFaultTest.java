@@ -271,7 +271,9 @@ final class TransportFaultTest {
         assertThat(frameCount).isLessThan(Ticks.BULK_TIMEOUT / Ticks.BULK_HEARTBEAT_INTERVAL / 2);
         assertThat(node.<Boolean>queryNetwork(network -> network.isConnected("raw")))
                 .isTrue();
+        await().until(() -> node.queryNetwork(network -> network.isBulkPathStalled("raw")));
         RawPeer replacement = establishDial(listener, true);
+        assertThat(node.<Boolean>queryNetwork(network -> network.isBulkPathStalled("raw"))).isFalse();
         node.sendMessage("raw", new Payload(2, true, new byte[100]));
         assertThat(readMessageBody(replacement)).isNotEmpty();
     }

@@ -349,7 +349,7 @@ public final class DeltaTransfer implements Flow {
     private List<StripeSet> listFollowerStripes() {
         return entryNodes.stream()
                 .skip(1)
-                .filter(link::isReachable)
+                .filter(nodeName -> link.isReachable(nodeName) && !link.isBulkPathStalled(nodeName))
                 .map(nodeName -> shard.getPath(nodeName).getStripes())
                 .toList();
     }

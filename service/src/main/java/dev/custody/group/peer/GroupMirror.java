@@ -473,6 +473,7 @@ public final class GroupMirror {
     private void observeReport(PeerReport report, boolean isRolledBack) {
         PeerRecord record = report.record();
         peerReport = report;
+        linkHandover.recordStalledNodes(report.stalledNodes());
         if (isRolledBack || record.supersedes(context.getProposed().getCustody().peer())) {
             // A restored peer's log may have passed its former index, but an epoch never falls otherwise.
             boolean hasLostEpoch = record.custody().epoch()

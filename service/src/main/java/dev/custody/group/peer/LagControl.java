@@ -27,6 +27,9 @@ public final class LagControl {
     /** A node that has just started or resumed has not heard the peer's heartbeats yet. */
     private static final long START_GRACE_MILLIS = 3_000;
 
+    /** A new primary is silent until its first commit, which a slow disk delays by two syncs of up to 20 s each. */
+    private static final long MAX_SLOW_FAILOVER_MILLIS = 50_000;
+
     /** Covers the time from the decision until the client has the reply. */
     private static final int ACKNOWLEDGEMENT_MARGINS_PER_RPO = 30;
 
@@ -180,7 +183,7 @@ public final class LagControl {
             case PEER_UNREACHABLE ->
                 nowMillis - startMillis < START_GRACE_MILLIS
                         || ((mirror.isLinkUp() || mirror.getLinkHandover().isHandoverExpected())
-                                && mirror.measureSilenceMillis(nowMillis) < PeerSilence.MAX_FAILOVER_MILLIS);
+                                && mirror.measureSilenceMillis(nowMillis) < (mirror.getChannel().reachesPeerQuorum() ? MAX_SLOW_FAILOVER_MILLIS : PeerSilence.MAX_FAILOVER_MILLIS));
             default -> false;
         };
     }

@@ -27,6 +27,9 @@ public final class LinkHandover {
     /** The followers through which the peer's answers have arrived since its last direct one. */
     private final List<String> forwardingNodes = new ArrayList<>();
 
+    /** The replicas of this region to which the peer's primary loses its data, by its last report. */
+    private List<String> stalledNodes = List.of();
+
     LinkHandover(PrimaryContext context, PeerChannel channel, Network link, LinkViews views) {
         this.context = context;
         this.channel = channel;
@@ -43,9 +46,9 @@ public final class LinkHandover {
     /** Returns whether {@code nodeName} is known to reach the peer's replicas as well as this node does. */
     public boolean hasEqualLink(String nodeName) {
         return !context.isLinkUp()
-                || (views.reachesPeerNode(nodeName, _ -> true)
+                || (!stalledNodes.contains(nodeName) && views.reachesPeerNode(nodeName, _ -> true)
                         && channel.getPeerReplicaNodes().stream()
-                                .filter(link::isReachable)
+                                .filter(peerNode -> link.isReachable(peerNode) && !link.isBulkPathStalled(peerNode))
                                 .allMatch(peerNode -> views.reachesPeerNode(nodeName, peerNode::equals)));
     }
 
@@ -56,6 +59,10 @@ public final class LinkHandover {
         } else {
             task.run();
         }
+    }
+
+    void recordStalledNodes(List<String> nodeNames) {
+        stalledNodes = nodeNames;
     }
 
     void recordDirectAnswer() {
@@ -77,13 +84,28 @@ public final class LinkHandover {
         }
     }
 
+    /** Either end of a path may lose the data. The receiver moves first, and the sender once a second receiver has not helped. */
+    private List<String> listSuccessorsForLostData(String peerNode) {
+        if (stalledNodes.contains(link.getLocalNode().name())) {
+            return context.getLog().listSuccessorNodes().stream()
+                    .filter(follower -> !stalledNodes.contains(follower) && views.reachesPeerNode(follower, peerNode::equals))
+                    .toList();
+        }
+        if (link.isBulkPathStalled(peerNode) && channel.listStalledReplicas().size() > 1) {
+            return context.getLog().listSuccessorNodes().stream()
+                    .filter(follower -> views.reachesPeerNode(follower, peerNode::equals))
+                    .toList();
+        }
+        return List.of();
+    }
+
     private List<String> listSuccessors() {
         if (forwardingNodes.size() == MIN_FORWARDED_ANSWER_COUNT) {
             return List.copyOf(forwardingNodes);
         }
         String peerNode = channel.findLastPeerNode();
         if (peerNode != null ? link.isReachable(peerNode) : context.isLinkUp()) {
-            return List.of();
+            return peerNode == null ? List.of() : listSuccessorsForLostData(peerNode);
         }
         boolean isLinkUp = context.isLinkUp();
         return context.getLog().listSuccessorNodes().stream()

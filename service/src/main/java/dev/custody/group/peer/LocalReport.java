@@ -33,6 +33,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
             boolean isProtected,
             boolean hasSpace,
             boolean hasFollower,
+            List<String> stalledNodes,
             @Nullable UUID standbySnapshotId,
             @Nullable Integer resyncPriority,
             boolean canBranchGrow,
@@ -52,6 +53,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 mirror.computeProtection() == Protection.PROTECTED,
                 mirror.getReceiver().hasSpace(),
                 !context.getLog().listSuccessorNodes().isEmpty(),
+                mirror.getChannel().listStalledReplicas(),
                 // The answer tells a standby how old each snapshot is, without comparing the regions' clocks.
                 state.getCustody().current().isStandby()
                         ? state.getChain().getNewest().snapshot().id()
@@ -94,6 +96,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         new BackupRetention(context).describeUsage()),
                 context.getLog().listEntryNodes(),
                 mirror.getSender().describeBacklog(LagControl.computeMaxStartAgeMillis(state)),
+                mirror.getChannel().listStalledReplicas(),
                 state.getCustody().current().isStandby()
                         ? Stream.ofNullable(state.describeUnguardedWriters()).toList()
                         : List.of());

@@ -51,6 +51,7 @@ public final class LinkViews {
         long nowMillis = loop.getMonotonicMillis();
         List<String> stableNodes = link.listNodes().stream()
                 .filter(peerNode -> ticker.measureReachabilityMillis(peerNode, true, nowMillis) >= MIN_STABLE_MILLIS)
+                .filter(peerNode -> !link.isBulkPathStalled(peerNode))
                 .toList();
         regionNetwork.send(
                 senderNode, new LinkAnswer(link.listNodes().stream().anyMatch(link::isReachable), stableNodes));
