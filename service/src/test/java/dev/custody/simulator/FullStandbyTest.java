@@ -59,8 +59,9 @@ final class FullStandbyTest {
     void trimFreesBothRegionsBesideSmallWrite() {
         fillStandby(false);
 
-        pair.awaitWrite(pair.startWrite(pair.north, BLOCK_BYTES, 2 * HALF_BYTES - BLOCK_BYTES, null));
+        // In the other order, a snapshot between the two would carry the trim alone.
         pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.awaitWrite(pair.startWrite(pair.north, BLOCK_BYTES, 2 * HALF_BYTES - BLOCK_BYTES, null));
 
         checkSpaceIsFreed();
     }
