@@ -252,7 +252,8 @@ final class Primary implements Role, ReplicatedLog {
         long confirmedRound = Math.min(confirmationRound, followers.findConfirmedRound());
         confirmationCallbacks.runCallbacks(confirmedRound);
         // A follower confirms a round only after its sync, which on a slow disk is long after the lease has returned.
-        leaseCallbacks.runCallbacks(!leaseCallbacks.isEmpty() && followers.holdsAllLeases() ? confirmationRound : confirmedRound);
+        leaseCallbacks.runCallbacks(
+                !leaseCallbacks.isEmpty() && followers.holdsAllLeases() ? confirmationRound : confirmedRound);
         followers.sendUpdates();
         requestSync();
     }

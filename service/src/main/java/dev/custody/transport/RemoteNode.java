@@ -162,7 +162,8 @@ final class RemoteNode {
         if (++ticksSinceStripeUse > Ticks.STRIPE_IDLE_TIMEOUT && bulkDialers.size() > 1) {
             bulkDialers.removeLast().closeChannels();
         }
-        if (scope == Transport.Scope.LINK && (bulkStallTicks > 0 || bulkDialers.stream().anyMatch(Dialer::isStalled))) {
+        if (scope == Transport.Scope.LINK
+                && (bulkStallTicks > 0 || bulkDialers.stream().anyMatch(Dialer::isStalled))) {
             if (bulkStallTicks++ == 0) {
                 LOG.warn("dialing node {} again: it answers heartbeats but receives no data; check the MTU", name);
             }
@@ -185,8 +186,8 @@ final class RemoteNode {
         // Inside a region the first stripe carries clients' requests, which two more thread hand-offs would delay.
         NettyEventLoop channelLoop =
                 scope == Transport.Scope.REGION && bulkDialers.isEmpty() ? loop : loops.selectBulkLoop();
-        bulkDialers.add(
-                new Dialer(loop, channelLoop, scope, security, this::handleBulkEstablished, _ -> _ -> this::recordReceive));
+        bulkDialers.add(new Dialer(
+                loop, channelLoop, scope, security, this::handleBulkEstablished, _ -> _ -> this::recordReceive));
     }
 
     private void handleAcceptedEstablished(NodeId sender) {

@@ -58,8 +58,11 @@ final class BatchedHeartbeatTest extends GroupFixture {
     void readsAsSoonAsALapsedLeaseReturnsAlthoughNoRoundIsConfirmed() {
         runForSeconds(2);
         ReplicaNode primary = region.getNode("n1");
-        region.getFabric().setDropFilter(message -> message instanceof ReplicationBatch
-                || (message instanceof LeaseReply reply && reply.requesterBootId() == primary.getNodeId().bootId()));
+        region.getFabric()
+                .setDropFilter(message -> message instanceof ReplicationBatch
+                        || (message instanceof LeaseReply reply
+                                && reply.requesterBootId()
+                                        == primary.getNodeId().bootId()));
         long initialReadCount = history.getReadCount();
         // The first read that is not answered at once has found the lease lapsed.
         for (long readCount = initialReadCount; history.getReadCount() == readCount; readCount++) {

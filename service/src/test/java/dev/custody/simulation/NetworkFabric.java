@@ -331,7 +331,8 @@ public final class NetworkFabric {
                 return;
             }
             if (route.dropsBulkMessages && message != null && message.isBulk()) {
-                route.bulkStallMillis = Math.min(route.bulkStallMillis, scheduler.getTimeMillis() + BULK_STALL_TIMEOUT_MILLIS);
+                route.bulkStallMillis =
+                        Math.min(route.bulkStallMillis, scheduler.getTimeMillis() + BULK_STALL_TIMEOUT_MILLIS);
                 return;
             }
             long arrivalMicros = drawDeliveryMicros(route, message);

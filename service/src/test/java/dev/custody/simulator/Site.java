@@ -75,7 +75,8 @@ record Site(
                 () -> region.listAuditEvents(groupName).stream()
                         .filter(event ->
                                 !List.of("begin_stand_down", "become_standby").contains(event.action()))
-                        .filter(event -> !(event.action().equals("keep_branch")
+                        .filter(event -> !(List.of("keep_branch", "hold_backup", "unhold_backup")
+                                        .contains(event.action())
                                 && event.requestId().isEmpty()))
                         .filter(event -> List.of("started", "done").contains(event.outcome()))
                         .map(event -> event.action() + " " + event.requestId())

@@ -273,7 +273,8 @@ final class TransportFaultTest {
                 .isTrue();
         await().until(() -> node.queryNetwork(network -> network.isBulkPathStalled("raw")));
         RawPeer replacement = establishDial(listener, true);
-        assertThat(node.<Boolean>queryNetwork(network -> network.isBulkPathStalled("raw"))).isFalse();
+        assertThat(node.<Boolean>queryNetwork(network -> network.isBulkPathStalled("raw")))
+                .isFalse();
         node.sendMessage("raw", new Payload(2, true, new byte[100]));
         assertThat(readMessageBody(replacement)).isNotEmpty();
     }

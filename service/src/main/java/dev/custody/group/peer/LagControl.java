@@ -183,7 +183,10 @@ public final class LagControl {
             case PEER_UNREACHABLE ->
                 nowMillis - startMillis < START_GRACE_MILLIS
                         || ((mirror.isLinkUp() || mirror.getLinkHandover().isHandoverExpected())
-                                && mirror.measureSilenceMillis(nowMillis) < (mirror.getChannel().reachesPeerQuorum() ? MAX_SLOW_FAILOVER_MILLIS : PeerSilence.MAX_FAILOVER_MILLIS));
+                                && mirror.measureSilenceMillis(nowMillis)
+                                        < (mirror.getChannel().reachesPeerQuorum()
+                                                ? MAX_SLOW_FAILOVER_MILLIS
+                                                : PeerSilence.MAX_FAILOVER_MILLIS));
             default -> false;
         };
     }

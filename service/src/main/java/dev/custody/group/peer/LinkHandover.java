@@ -46,7 +46,8 @@ public final class LinkHandover {
     /** Returns whether {@code nodeName} is known to reach the peer's replicas as well as this node does. */
     public boolean hasEqualLink(String nodeName) {
         return !context.isLinkUp()
-                || (!stalledNodes.contains(nodeName) && views.reachesPeerNode(nodeName, _ -> true)
+                || (!stalledNodes.contains(nodeName)
+                        && views.reachesPeerNode(nodeName, _ -> true)
                         && channel.getPeerReplicaNodes().stream()
                                 .filter(peerNode -> link.isReachable(peerNode) && !link.isBulkPathStalled(peerNode))
                                 .allMatch(peerNode -> views.reachesPeerNode(nodeName, peerNode::equals)));
@@ -88,7 +89,8 @@ public final class LinkHandover {
     private List<String> listSuccessorsForLostData(String peerNode) {
         if (stalledNodes.contains(link.getLocalNode().name())) {
             return context.getLog().listSuccessorNodes().stream()
-                    .filter(follower -> !stalledNodes.contains(follower) && views.reachesPeerNode(follower, peerNode::equals))
+                    .filter(follower ->
+                            !stalledNodes.contains(follower) && views.reachesPeerNode(follower, peerNode::equals))
                     .toList();
         }
         if (link.isBulkPathStalled(peerNode) && channel.listStalledReplicas().size() > 1) {
