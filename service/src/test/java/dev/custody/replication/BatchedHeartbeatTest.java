@@ -69,7 +69,7 @@ final class BatchedHeartbeatTest extends GroupFixture {
             region.getScheduler().runFor(Duration.ofMillis(10));
             primary.findStateMachine(groupId).readUnderLease();
         }
-        long expectedReadCount = history.getReadCount() + 1;
+        long expectedReadCount = history.getReadCount() + 1L;
 
         region.getFabric().setDropFilter(ReplicationBatch.class::isInstance);
         runForSeconds(2);
