@@ -9,12 +9,13 @@ Found by an independent, model-run test of backups. `--selector env=test` erased
 simpler, but erases the backups of a group that was relabelled from `test` to `prod`. A deletion leaves a backup whose copies do not both match, or whose group's
 labels match in only one region. The other commands then do not exit with 0.
 
-Independent, model-run tests then erased backups in three more ways.
+Independent, model-run tests then erased backups in four more ways.
 
 | Trigger | Cause | Fix |
 |---|---|---|
 | A twin's backup, after a relabelling | Any later creation in the history counted as a reuse of the name | Only a label of an earlier release consults the history, and a first creation before the seal is a twin's |
 | The name is reused before the standby has the deletion's snapshot | Labels were recorded only from that snapshot | Every later layout carries the last deletion's epochs and labels |
+| The other side of a split takes the deleted group over, and loses to its successor | The previous fix assigned a backup to a deletion by its epoch | The last deletion in the backup's own layout identifies its group. Any other group's labels never apply |
 | A name that 0.2.0 had reused is deleted after the upgrade | Every backup without a record took the labels of that deletion | An earlier release's labels are an estimate, and no deletion relies on one |
 
 **Cost and limits.** A selector reads every group's backups. With `--region`, only that region's labels count. `delete --selector` leaves the backups of earlier
@@ -22,4 +23,5 @@ releases. The estimate can be wrong for the other commands: a region that was st
 
 **Tests.** `BackupLifecycleTest.recordsLabelsOfDeletedGroupInBothRegions`, `BackupRoutesTest.selects*` and `deletesNoBackupOfEarlierReleaseBySelector`,
 `BackupLifecycleTest.recordsDeletionsWhoseSnapshotsStandbySkips` and `doubtsLabelsOfDeletionThatStandDownAbandons`,
+`BackupLifecycleTest.keepsOwnLabelsOfBackupThatLosesToAnotherGroup`,
 `BackupChangeCommandsTest.doesNotTrustLabelsThatStandbyHasNotReceived`.

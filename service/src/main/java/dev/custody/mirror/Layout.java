@@ -22,7 +22,7 @@ public record Layout(
         @Wire(1) @Stored("spec") GroupSpec spec,
         @Wire(2) @Stored("diskNames") List<String> diskNames,
         @Wire(3) @Stored("lastDeletion") @Nullable Deletion lastDeletion) {
-    /** The deleted group had the epochs above {@code previousEpoch}, up to {@code epoch}. */
+    /** {@code epoch} is the highest that the deleting region knew, and {@code previousEpoch} that of the deletion before, or 0. */
     public record Deletion(
             @Wire(1) @Stored("previousEpoch") long previousEpoch,
             @Wire(2) @Stored("epoch") long epoch,

@@ -309,6 +309,38 @@ final class BackupLifecycleTest {
         assertThat(findLabel(south, fixture.backupId).hasEstimatedGroupLabels()).isTrue();
     }
 
+    /** South has deleted the group and created its successor, and north has taken the deleted group over. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsOwnLabelsOfBackupThatLosesToAnotherGroup(boolean successorLoses) {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        Site south = fixture.south;
+        GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
+        fixture.pair.link.setDropFilter(MirrorMessage.DeltaChunk.class::isInstance);
+        BackupFixture.startJob(south, JobAction.DELETE_GROUP, JobTarget.PURGE);
+        fixture.pair.awaitStatus(south, GroupReply.Status::deleted);
+        BackupFixture.applySpec(south, replaceLabels(spec, "test"));
+        fixture.north.forceTakeover(GROUP_NAME);
+        fixture.pair.awaitStatus(south, GroupReply.Status::splitBrainRisk);
+        Site loser = successorLoses ? south : fixture.north;
+        Site survivor = successorLoses ? fixture.north : south;
+        if (!successorLoses) {
+            completeJob(south, JobAction.TAKEOVER, JobTarget.NONE);
+        }
+        fixture.pair.link.setDropFilter(_ -> false);
+
+        String backupId = completeJob(loser, JobAction.RESYNC, JobTarget.NONE).backupId();
+        fixture.pair.awaitMirrored(survivor, GROUP_NAME);
+        completeJob(loser, JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId));
+
+        for (Site site : List.of(loser, survivor)) {
+            assertThat(findLabel(site, backupId).deletedGroup())
+                    .isNotNull()
+                    .extracting(Backup.DeletedGroup::labels, Backup.DeletedGroup::estimated)
+                    .containsExactly(successorLoses ? Map.of("env", "test") : spec.labels(), true);
+        }
+    }
+
     private static GroupSpec replaceLabels(GroupSpec spec, String environment) {
         return new GroupSpec(
                 spec.name(),

@@ -133,11 +133,11 @@ public final class BackupCopies {
                 .toList();
     }
 
-    void recordGroupDeletion(Layout.Deletion deletion) {
+    void recordGroupDeletion(Layout liveLayout) {
         if (incoming != null) {
             incoming = new Incoming(
                     incoming.copyId(),
-                    incoming.backup().withDeletion(deletion),
+                    incoming.backup().withGroupEnd(liveLayout),
                     incoming.endAddress(),
                     incoming.timeMillis(),
                     incoming.automatic());

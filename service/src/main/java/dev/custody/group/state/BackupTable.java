@@ -121,13 +121,8 @@ public final class BackupTable {
         holdSourcesByBackupId.put(backupId, HoldSource.PEER);
     }
 
-    void recordGroupDeletion(Layout.Deletion deletion) {
-        backups.replaceAll((_, backup) -> backup.withDeletion(deletion));
-    }
-
-    /** A stand-down abandons this region's history after {@code epoch}, so a group that it deleted there may live on. */
-    void doubtDeletionsAfter(long epoch) {
-        backups.replaceAll((_, backup) -> backup.withDeletionInDoubtAfter(epoch));
+    void recordGroupDeletion(Layout liveLayout) {
+        backups.replaceAll((_, backup) -> backup.withGroupEnd(liveLayout));
     }
 
     void collectLayerIds(Set<Long> layerIds) {

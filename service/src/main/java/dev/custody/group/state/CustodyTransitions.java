@@ -176,8 +176,6 @@ record CustodyTransitions(
         } else {
             chain.resetTo(fork);
         }
-        Layout layout = chain.getLayout();
-        backups.doubtDeletionsAfter(layout == null ? 0 : layout.getDeletionEpoch());
         if (seal.copyId() != null) {
             Retained base = Objects.requireNonNullElse(history.findBranchBase(custody.peer()), fork);
             copies.queueAutomaticCopy(demotion.backupId(), seal.copyId(), base, history);

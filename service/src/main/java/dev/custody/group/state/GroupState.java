@@ -354,9 +354,9 @@ public final class GroupState {
 
     private void recordGroupDeletion() {
         Layout layout = chain.getLayout();
-        if (layout != null && layout.lastDeletion() != null) {
-            backups.recordGroupDeletion(layout.lastDeletion());
-            copies.recordGroupDeletion(layout.lastDeletion());
+        if (layout != null) {
+            backups.recordGroupDeletion(layout);
+            copies.recordGroupDeletion(layout);
         }
     }
 

@@ -126,20 +126,21 @@ public record StoredBackup(
         return snapshotLayout != null && snapshotLayout.spec().equals(spec);
     }
 
-    /** If this region has skipped the deletion before {@code deletion}, only the backup's own spec has that group's labels. */
-    StoredBackup withDeletion(Layout.Deletion deletion) {
+    /** Records how the backup's group ended, unless it is the group of {@code liveLayout}. A layout's last deletion identifies its group. */
+    StoredBackup withGroupEnd(Layout liveLayout) {
         Backup.DeletedGroup known = label.deletedGroup();
-        if (label.epoch() <= deletion.previousEpoch()) {
-            return known != null ? this : withDeletedGroup(label.spec().labels(), deletion.previousEpoch(), true);
+        Layout.Deletion deletion = liveLayout.lastDeletion();
+        if (layout.getDeletionEpoch() == liveLayout.getDeletionEpoch()) {
+            // A stand-down has abandoned the recorded deletion, or its snapshot has yet to arrive.
+            return known == null ? this : withDeletedGroup(known.labels(), known.epoch(), true);
         }
-        return label.epoch() <= deletion.epoch() && (known == null || known.estimated())
-                ? withDeletedGroup(deletion.labels(), deletion.epoch(), false)
-                : this;
-    }
-
-    StoredBackup withDeletionInDoubtAfter(long epoch) {
-        Backup.DeletedGroup known = label.deletedGroup();
-        return known != null && known.epoch() > epoch ? withDeletedGroup(known.labels(), known.epoch(), true) : this;
+        if (deletion != null
+                && deletion.previousEpoch() == layout.getDeletionEpoch()
+                && label.epoch() <= deletion.epoch()) {
+            return withDeletedGroup(deletion.labels(), deletion.epoch(), false);
+        }
+        // Without a record, this region has skipped the deletion, or the group was on the losing side of a split.
+        return known != null ? this : withDeletedGroup(label.spec().labels(), label.epoch(), true);
     }
 
     private StoredBackup withDeletedGroup(Map<String, String> labels, long epoch, boolean estimated) {
