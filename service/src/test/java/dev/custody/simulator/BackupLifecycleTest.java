@@ -121,6 +121,22 @@ final class BackupLifecycleTest {
         assertThat(findLabel(south, unchangedId).equalsFork()).isFalse();
     }
 
+    /** A copy without the fork waits for its backup's comparison. */
+    @Test
+    void comparesWaitingBackupsWithoutDelayBetweenThem() {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        for (int restoreIndex = 0; restoreIndex < 30; restoreIndex++) {
+            completeJob(fixture.south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup());
+        }
+
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(15));
+
+        assertThat(fixture.south.awaitDetail(GROUP_NAME).backups())
+                .extracting(Backup::differingBytes)
+                .doesNotContainNull();
+    }
+
     @Test
     void recoversDeletedGroupUnderItsName() {
         var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);

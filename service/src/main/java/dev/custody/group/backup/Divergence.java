@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Divergence {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
-    /** Lets the other stand-downs of a storm, and its small deltas, go first. */
+    /** Lets the other stand-downs of a storm, and its small deltas, go first. It is not repeated while backups wait. */
     private static final long COMPARISON_DELAY_MILLIS = 2_000;
 
     /** Leaves time for the rest of a status within the API's timeout. */
@@ -119,12 +119,12 @@ public final class Divergence {
                 if (comparisonStartMillis == NOT_SCHEDULED) {
                     comparisonStartMillis = nowMillis + COMPARISON_DELAY_MILLIS;
                 } else if (nowMillis >= comparisonStartMillis) {
-                    comparisonStartMillis = NOT_SCHEDULED;
                     compareBackup(backup);
                 }
                 return;
             }
         }
+        comparisonStartMillis = NOT_SCHEDULED;
     }
 
     public boolean hasScheduledComparison() {
