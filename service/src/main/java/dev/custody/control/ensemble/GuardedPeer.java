@@ -41,11 +41,19 @@ final class GuardedPeer extends QuorumPeer {
     private static final int DEFAULT_BACKLOG = -1;
     private static final Duration ELECTION_REDIAL_INTERVAL = Duration.ofSeconds(5);
 
+    /** Longer than the heartbeat timeout, after which the other followers of a stuck leader hold an election too. */
+    private static final Duration REJOIN_DELAY = Duration.ofSeconds(4);
+
+    private static final long NO_LEADER = -1;
+
     private final History requiredHistory;
     private final ZKDatabase database;
     private final ServerCnxnFactory clientListener;
     private volatile boolean synchronizedOnce;
     private volatile @Nullable History electingHistory;
+
+    /** The winner of the last election, until this member has synchronized with it. */
+    private volatile long unsynchronizedLeaderId = NO_LEADER;
 
     GuardedPeer(
             Ensemble ensemble,
@@ -112,6 +120,7 @@ final class GuardedPeer extends QuorumPeer {
         super.setZabState(state);
         if (state == ZabState.BROADCAST) {
             synchronizedOnce = true;
+            unsynchronizedLeaderId = NO_LEADER;
         }
     }
 
@@ -172,6 +181,7 @@ final class GuardedPeer extends QuorumPeer {
 
     private final class GuardedElection extends FastLeaderElection {
         private final QuorumCnxManager connections;
+        private long startNanos;
 
         GuardedElection(QuorumCnxManager connections) {
             super(GuardedPeer.this, connections);
@@ -186,7 +196,10 @@ final class GuardedPeer extends QuorumPeer {
                     .start(this::redialUntilInterrupted);
             try {
                 electingHistory = new History(getCurrentEpoch(), getLastLoggedZxid());
-                return super.lookForLeader();
+                startNanos = System.nanoTime();
+                Vote winner = super.lookForLeader();
+                unsynchronizedLeaderId = winner == null ? NO_LEADER : winner.getId();
+                return winner;
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             } finally {
@@ -220,6 +233,12 @@ final class GuardedPeer extends QuorumPeer {
             History candidateHistory = new History(candidate.getPeerEpoch(), candidate.getZxid());
             if (!synchronizedOnce && candidateHistory.compareTo(requiredHistory) < 0) {
                 countedVotes.values().removeIf(vote -> vote.getState() == ServerState.LOOKING);
+            }
+            // The followers of a leader with a slow disk time out in turn, and each would rejoin because the other
+            // still follows.
+            if (candidate.getId() == unsynchronizedLeaderId
+                    && System.nanoTime() - startNanos < REJOIN_DELAY.toNanos()) {
+                countedVotes.values().removeIf(vote -> vote.getState() != ServerState.LOOKING);
             }
             return super.getVoteTracker(countedVotes, candidate);
         }

@@ -1,15 +1,19 @@
 package dev.custody.control.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -141,6 +145,49 @@ class EmbeddedMemberTest extends EnsembleFixture {
         ensemble.setRegionId("a", new UUID(0, 2));
         ensemble.startMembers("a");
         assertAllMembersHold("replacement");
+    }
+
+    /**
+     * Member c wins the election by its ID, and blocks while it stores its epoch, because opening a FIFO waits for a reader. The
+     * former leader follows it later than the other member, so their timeouts alternate.
+     */
+    @Test
+    void electsAnotherLeaderWhileWinnersDiskHangs() throws Exception {
+        ensemble.startMembers("a", "b", "c");
+        ensemble.awaitServing();
+        ensemble.stopMembers("c");
+        ensemble.awaitServing();
+        createZnode("a", "third");
+        ensemble.startMembers("c");
+        assertAllMembersHold("first", "second", "third");
+        Path fifo = ensemble.getDirectory("c").resolve("version-2/currentEpoch.tmp");
+        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                .isZero();
+
+        try {
+            disconnectFollowers();
+            await().atMost(TestEnsemble.TIMEOUT)
+                    .during(Duration.ofSeconds(2))
+                    .until(() -> ensemble.getMember("a").isServing()
+                            && ensemble.getMember("b").isServing());
+            createZnode("a", "fourth");
+        } finally {
+            try (var _ = new RandomAccessFile(fifo.toFile(), "rw")) {
+                Files.deleteIfExists(fifo);
+            }
+        }
+        assertAllMembersHold("first", "second", "third", "fourth");
+    }
+
+    private void disconnectFollowers() throws IOException {
+        for (Thread thread : Thread.getAllStackTraces().keySet()) {
+            if (thread instanceof LearnerHandler handler
+                    && ensemble.getEnsemble().members().stream()
+                            .anyMatch(member ->
+                                    member.quorumPort() == handler.getSocket().getLocalPort())) {
+                handler.getSocket().close();
+            }
+        }
     }
 
     private void injectFault(Fault fault, String name) throws IOException {
