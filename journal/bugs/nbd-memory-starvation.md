@@ -12,6 +12,8 @@
 - **Second fix.** The shares shrank with each stalled group, so about 40 held ones, each with a write of 4 MiB, left nothing. A sent write must keep its data
   for a resend, so it has to be stopped before it is read. Above 96 MiB, a connection's first large request now waits in the socket until its primary has
   confirmed that it would be served. That costs one round trip, and only above that mark.
-- **Limit.** A group that stalls between that answer and the request still takes its share.
+- **Failed attempt.** A write was first admitted until its group was held. A model-run tester cut the link under 48 busy `strict` groups: all were held at once,
+  each with an admitted write. Admission now ends 8 s before the hold, and at half of a short RPO, so such a writer stalls that much sooner.
+- **Limit.** Groups that lose their quorum or their standby's snapshot between that answer and the request still take their shares.
 - **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`;
   `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.

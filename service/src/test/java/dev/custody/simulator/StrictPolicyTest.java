@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class StrictPolicyTest {
     enum Outage {
@@ -61,11 +62,15 @@ final class StrictPolicyTest {
         assertWritesPassObjective(pair.north);
     }
 
-    @Test
-    void admitsReadsButNoWritesWhileHeld() {
+    /** A write that is admitted shortly before the hold could still be in progress when that begins. */
+    @ParameterizedTest
+    @ValueSource(ints = {52, 61})
+    void admitsReadsButNoWritesWhileHeld(int ageSeconds) {
         Attachment attachment = BackupFixture.attachDisk(pair.north, GROUP_NAME, null);
         pair.cutLink();
-        exceedObjective(pair.north);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.AwaitAdmission(attachment, true));
+        pair.scheduler.runFor(Duration.ofSeconds(ageSeconds));
 
         var admission = pair.north.region().callGroup(GROUP_NAME, new GroupRequest.AwaitAdmission(attachment, true));
         pair.north.awaitReply(GROUP_NAME, new GroupRequest.AwaitAdmission(attachment, false));

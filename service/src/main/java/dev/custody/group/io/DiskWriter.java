@@ -18,7 +18,6 @@ import dev.custody.group.state.WriterState;
 import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
-import dev.custody.model.WriteRestriction;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
@@ -103,7 +102,7 @@ public final class DiskWriter {
             if (isWritable && !lag.requestWrite()) {
                 return WaitReason.RPO_PACING;
             }
-            if (isWritable && lag.computeRestriction() == WriteRestriction.HELD) {
+            if (isWritable && lag.isHoldImminent()) {
                 retryLater.run();
             } else {
                 context.publish(() -> respond.accept(new GroupReply.Acknowledged()));

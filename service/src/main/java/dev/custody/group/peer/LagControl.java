@@ -17,6 +17,7 @@ import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public final class LagControl {
 
     /** After a cut, all groups' backlogs compete, and the link's rate for this one is unknown until its first delta. */
     private static final int UNMEASURED_START_MARGINS_PER_RPO = 2;
+
+    /** Outlasts a large write on a busy node. */
+    private static final long IMMINENT_HOLD_MILLIS = 8_000;
 
     private static final double QUEUED_LINK_SHARE = 0.02;
 
@@ -199,7 +203,17 @@ public final class LagControl {
         holdMeter.recordState(WaitReason.RPO_HOLD, heldAcknowledgements.size());
     }
 
+    /** Returns whether writes are held, or would be so soon that one which starts now may not be acknowledged first. */
+    public boolean isHoldImminent() {
+        return !isWithinObjective(rpoMillis ->
+                Math.min(rpoMillis / 2, rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO + IMMINENT_HOLD_MILLIS));
+    }
+
     private boolean isWithinObjective() {
+        return isWithinObjective(rpoMillis -> rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO);
+    }
+
+    private boolean isWithinObjective(LongUnaryOperator computeMarginMillis) {
         GroupState state = context.getCommitted();
         Layout layout = state.getChain().getLayout();
         if (isDrill || layout == null || !state.holdsObjective()) {
@@ -207,7 +221,7 @@ public final class LagControl {
         }
         long rpoMillis = layout.spec().rpoMillis();
         return !hasStandbyLostSnapshot(state)
-                && mirror.measureMaxAgeMillis() <= rpoMillis - rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO;
+                && mirror.measureMaxAgeMillis() <= rpoMillis - computeMarginMillis.applyAsLong(rpoMillis);
     }
 
     /** The age counts from the snapshot that was acknowledged last, which a replaced, restored or reseeded standby lacks. */
