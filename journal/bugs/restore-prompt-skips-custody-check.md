@@ -4,5 +4,6 @@
 - **Cause.** `backup restore --in-place` checked custody only before its prompt.
 - **Fix.** It checks again after the answer and after the backup's copy, and requires the same region and epoch, which the job carries too. The region
   refuses the restore if it learns of a takeover before it logs it. A first version checked once more, and compared only the region.
+  A second one skipped the checks for a repeated request ID, which another such test found; a retry now has them too.
 - **Limit.** During a cut, a region cannot learn of a takeover while its servers stop. Both sides keep their data. The command checks after the job, warns and exits with 1.
-- **Tests.** `BackupChangeCommandsTest.restoresNothing*` and `reportsTakeoverThatOverlapsItsJob`, `BackupRetentionTest.refusesRestoreThatPeerTakesOverWhileServersStop`.
+- **Tests.** `BackupChangeCommandsTest.restoresNothing*`, `checksOtherRegionAgainBeforeRetry` and `reportsTakeoverThatOverlapsItsJob`, `BackupRetentionTest.refusesRestoreThatPeerTakesOverWhileServersStop`.

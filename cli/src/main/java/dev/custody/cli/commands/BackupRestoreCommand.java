@@ -2,6 +2,7 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
@@ -84,7 +85,12 @@ final class BackupRestoreCommand extends BackupJobCommand {
                     GroupSelection.selectNames(List.of(getGroupName())),
                     force,
                     new JobTarget(backupId, destination.newGroup, startServers));
-            ApiClient holder = chooseRegion(candidates, () -> checkNameFreeInPeer(cluster, findBestHolder(candidates)));
+            ApiClient holder = chooseRegion(candidates, () -> findBestHolder(candidates));
+            if (holder.findJob(order.requestId())
+                    .filter(job -> job.state() == JobState.DONE)
+                    .isEmpty()) {
+                checkNameFreeInPeer(cluster, holder);
+            }
             return runRestore(holder, order);
         }
         if (startServers) {
@@ -97,8 +103,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 JobTarget.selectBackup(backupId));
         Optional<ApiClient> earlierRegion = findRegionOfRequest(candidates);
         if (earlierRegion.isPresent()) {
-            confirmRestore(earlierRegion.get());
-            return runRestore(earlierRegion.get(), order);
+            return repeatRestore(candidates, earlierRegion.get(), order);
         }
         RestoreSide side = RestoreSide.chooseSide(candidates, getGroupName());
         ApiClient region =
@@ -121,8 +126,8 @@ final class BackupRestoreCommand extends BackupJobCommand {
                         }));
     }
 
-    /** Returns {@code holder}, which cannot learn during a cut that the other region has created the new group's name. */
-    private ApiClient checkNameFreeInPeer(ClusterClient cluster, ApiClient holder) {
+    /** {@code holder} cannot learn during a cut that the other region has created the new group's name. */
+    private void checkNameFreeInPeer(ClusterClient cluster, ApiClient holder) {
         String name = Names.checkNewGroupName(Objects.requireNonNull(destination.newGroup));
         Set<String> regionNames = RestoreSide.readStatuses(cluster, name).keySet();
         if (!regionNames.isEmpty() && !regionNames.contains(holder.getRegionName())) {
@@ -131,7 +136,20 @@ final class BackupRestoreCommand extends BackupJobCommand {
                     "refused (group_exists): group %s exists in %s. Next: choose another name"
                             .formatted(name, regionNames.iterator().next()));
         }
-        return holder;
+    }
+
+    /** A job that has ended without a restore can start a new attempt, which needs the same check as the first. */
+    private int repeatRestore(ClusterClient candidates, ApiClient region, JobRunner.Order order) {
+        confirmRestore(region);
+        Optional<JobView> job = region.findJob(order.requestId()).filter(found -> found.state() != JobState.DONE);
+        if (job.filter(JobView::finished).isPresent()) {
+            RestoreSide.chooseSide(candidates, getGroupName());
+        }
+        return job.flatMap(found -> found.results().stream().findFirst())
+                .map(JobView.Result::epoch)
+                .map(epoch -> restoreSide(
+                        candidates, new RestoreSide(getGroupName(), region.getRegionName(), epoch), region, order))
+                .orElseGet(() -> runRestore(region, order));
     }
 
     private void confirmRestore(ApiClient region) {

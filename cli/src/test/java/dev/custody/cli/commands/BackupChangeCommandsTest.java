@@ -238,6 +238,24 @@ class BackupChangeCommandsTest {
         assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.INCOMPLETE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"--in-place", "--as-group orders"})
+    void checksOtherRegionAgainBeforeRetry(String destination) {
+        boolean isInPlace = destination.equals("--in-place");
+        JobAction action = isInPlace ? JobAction.RESTORE_IN_PLACE : JobAction.RESTORE_AS_GROUP;
+        cluster.north.setHandler(
+                "/v1/jobs/" + ApiSamples.REQUEST_ID,
+                _ -> ApiSamples.createJob(
+                        "north", action, null, Map.of(), createRow(BACKUP_ID, RefusalReason.CLIENTS_ATTACHED)));
+        cluster.setGroups(
+                isInPlace ? List.of(createGroup(CustodyState.ACTIVE, 3)) : List.of(),
+                List.of(createGroup(CustodyState.ACTIVE, 4)));
+
+        assertRefusal(
+                "backup restore %s %s --yes --request-id %s".formatted(BACKUP_ID, destination, ApiSamples.REQUEST_ID),
+                ExitCode.REFUSED);
+    }
+
     @Test
     void restoresNoTwinOfGroupInOtherRegion() {
         cluster.setGroups(List.of(), List.of(createGroup(CustodyState.ACTIVE, 2)));
