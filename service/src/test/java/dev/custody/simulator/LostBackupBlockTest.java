@@ -133,16 +133,22 @@ final class LostBackupBlockTest {
         pair.scheduler.runFor(Duration.ofSeconds(10));
 
         for (Site source : List.of(north, south)) {
-            GroupReply.Status status = source.awaitStatus(GROUP_NAME);
-            var attempt = new GroupRequest.Attempt(
-                    "dry", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
-            var dryRun = new GroupRequest.Change(attempt, JobAction.COPY_BACKUP, fixture.selectBackup());
-
-            assertThat(source.awaitReply(GROUP_NAME, dryRun).result().reason())
-                    .isEqualTo(hasIntactCopy && source.equals(north) ? null : RefusalReason.BLOCKS_LOST)
-                    .isEqualTo(source.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, fixture.selectBackup())
-                            .reason());
+            checkPrediction(source, hasIntactCopy && source.equals(north) ? null : RefusalReason.BLOCKS_LOST);
         }
+        completeJob(south, JobAction.DELETE_BACKUP, fixture.selectBackup());
+        checkPrediction(north, RefusalReason.BLOCKS_LOST);
+    }
+
+    private void checkPrediction(Site source, RefusalReason expectedReason) {
+        GroupReply.Status status = source.awaitStatus(GROUP_NAME);
+        var attempt = new GroupRequest.Attempt(
+                "dry", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
+        var dryRun = new GroupRequest.Change(attempt, JobAction.COPY_BACKUP, fixture.selectBackup());
+
+        assertThat(source.awaitReply(GROUP_NAME, dryRun).result().reason())
+                .isEqualTo(expectedReason)
+                .isEqualTo(source.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, fixture.selectBackup())
+                        .reason());
     }
 
     @Test

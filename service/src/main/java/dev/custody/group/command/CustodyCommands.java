@@ -324,7 +324,8 @@ public final class CustodyCommands {
         mirror.getCopyQueue().deferNextOffer();
         UUID copyId = context.getProposed().usesSplitMirroring() ? context.generateId() : null;
         context.propose(
-                new GroupCommand.Seal(finished, context.getRegions().localRegion(), copyId), SnapshotChain.ERASURE);
+                new GroupCommand.Seal(finished, context.getRegions().localRegion(), copyId, true),
+                SnapshotChain.ERASURE);
     }
 
     private @Nullable PlanRules findPlanRules(GroupRequest.StandDown request) {

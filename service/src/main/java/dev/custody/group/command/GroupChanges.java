@@ -187,7 +187,10 @@ public final class GroupChanges {
     }
 
     private void copyBackup(AttemptRun run, String backupId, @Nullable String restoreRequestId) {
-        mirror.runAfterContactAttempt(() -> {
+        // A dry run's result depends on the copy that the peer stores now.
+        Consumer<Runnable> waitForPeer =
+                run.attempt().dryRun() ? this::runAfterPeerAnswer : mirror::runAfterContactAttempt;
+        waitForPeer.accept(() -> {
             if (isAllowed(run, () -> rules.checkBackupExists(backupId))
                     && (restoreRequestId == null
                             || isAllowed(
@@ -228,7 +231,7 @@ public final class GroupChanges {
                         getEpoch(),
                         null,
                         run.attempt().dryRun() ? null : backupId),
-                entry -> new GroupCommand.KeepBranch(entry, backupId, peerRegion, entry.timeMillis()));
+                entry -> new GroupCommand.KeepBranch(entry, backupId, peerRegion, entry.timeMillis(), true));
     }
 
     private void setHold(AttemptRun run, StoredBackup backup, boolean held, boolean allCopies) {
@@ -315,6 +318,7 @@ public final class GroupChanges {
                         context.generateId(),
                         context.getRegions().localRegion(),
                         hasSameDiskNumbers(backupId),
+                        true,
                         true));
     }
 

@@ -142,7 +142,8 @@ final class BranchLifecycle {
                 null,
                 content.deriveBackupId(),
                 context.getRegions().peerRegion(),
-                context.getLoop().getWallClockMillis());
+                context.getLoop().getWallClockMillis(),
+                true);
     }
 
     /** Returns whether the open branch only awaits the second copy of an earlier stand-down. */

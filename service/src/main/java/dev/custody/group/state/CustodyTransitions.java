@@ -133,7 +133,12 @@ record CustodyTransitions(
         requests.putEntry(begin.request());
         if (Names.isDrillName(begin.order().groupName())) {
             keepHeadAsBackup(
-                    begin.order().backupId(), Backup.Cause.DRILL, chain.getNewest(), begin.request(), begin.region());
+                    begin.order().backupId(),
+                    Backup.Cause.DRILL,
+                    chain.getNewest(),
+                    begin.request(),
+                    begin.region(),
+                    false);
         }
         backups.addClone(begin.order());
     }
@@ -163,7 +168,13 @@ record CustodyTransitions(
         Demotion demotion = requireNonNull(custody.demotion(), "seal without a point of no return");
         Retained fork = requireNonNull(chain.findBase(demotion.forkSnapshotId()), "fork snapshot is not retained");
         requests.putEntry(seal.request());
-        keepHeadAsBackup(demotion.backupId(), Backup.Cause.STAND_DOWN, fork, seal.request(), seal.region());
+        keepHeadAsBackup(
+                demotion.backupId(),
+                Backup.Cause.STAND_DOWN,
+                fork,
+                seal.request(),
+                seal.region(),
+                seal.tracksDeletion());
         List<Retained> snapshots = chain.listSnapshots();
         var history = new BackupCopies.SealedHistory(
                 List.copyOf(snapshots.subList(Math.max(0, snapshots.indexOf(fork)), snapshots.size())),
@@ -202,8 +213,13 @@ record CustodyTransitions(
     }
 
     private void keepHeadAsBackup(
-            String backupId, Backup.Cause cause, Retained fork, RequestTable.Entry request, String region) {
+            String backupId,
+            Backup.Cause cause,
+            Retained fork,
+            RequestTable.Entry request,
+            String region,
+            boolean tracksDeletion) {
         backups.addBackup(StoredBackup.captureHead(
-                chain, custody, fork, new StoredBackup.Order(backupId, cause, request, region, null)));
+                chain, custody, fork, new StoredBackup.Order(backupId, cause, request, region, null, tracksDeletion)));
     }
 }

@@ -158,7 +158,8 @@ public sealed interface GroupCommand {
             @Stored("takeoverId") UUID takeoverId,
             @Stored("region") String region,
             @Stored("comparesWithRestored") boolean comparesWithRestored,
-            @Stored("keepsEnforcement") boolean keepsEnforcement)
+            @Stored("keepsEnforcement") boolean keepsEnforcement,
+            @Stored("tracksDeletion") boolean tracksDeletion)
             implements GroupCommand {}
 
     @Stored("BeginOutgoingCopy")
@@ -280,7 +281,8 @@ public sealed interface GroupCommand {
     record Seal(
             @Stored("request") RequestTable.Entry request,
             @Stored("region") String region,
-            @Stored("copyId") @Nullable UUID copyId)
+            @Stored("copyId") @Nullable UUID copyId,
+            @Stored("tracksDeletion") boolean tracksDeletion)
             implements GroupCommand {}
 
     /** Records a refused or aborted attempt, so that a delayed copy of it cannot act later. */
@@ -376,7 +378,8 @@ public sealed interface GroupCommand {
             @Stored("request") RequestTable.@Nullable Entry request,
             @Stored("backupId") String backupId,
             @Stored("peerRegion") String peerRegion,
-            @Stored("timeMillis") long timeMillis)
+            @Stored("timeMillis") long timeMillis,
+            @Stored("tracksDeletion") boolean tracksDeletion)
             implements BranchCommand {}
 
     /** The audit trail durably holds the group's changes up to {@code logIndex}. */

@@ -34,7 +34,8 @@ public record StoredBackup(
             Backup.Cause cause,
             RequestTable.Entry request,
             String region,
-            @Nullable String replacedBy) {}
+            @Nullable String replacedBy,
+            boolean tracksDeletion) {}
 
     static StoredBackup captureHead(
             SnapshotChain chain, RegionCustody custody, SnapshotChain.Retained fork, Order order) {
@@ -62,7 +63,7 @@ public record StoredBackup(
                 hasSpec(fork, layout.spec()),
                 null,
                 Backup.ChangeList.EXACT,
-                true);
+                order.tracksDeletion());
         List<String> forkDiskNames = fork.snapshot().findOtherDiskOrder(layout);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId(), forkDiskNames);
     }
@@ -74,7 +75,8 @@ public record StoredBackup(
                 Backup.Cause.RESTORE_IN_PLACE,
                 restore.request(),
                 restore.region(),
-                restore.comparesWithRestored() ? restore.backupId() : null);
+                restore.comparesWithRestored() ? restore.backupId() : null,
+                restore.tracksDeletion());
         StoredBackup backup = captureHead(chain, custody, chain.getOldest(), order);
         return restore.comparesWithRestored() ? backup.withForkLayer(restoredLayerId) : backup;
     }
@@ -86,7 +88,8 @@ public record StoredBackup(
                 Backup.Cause.DELETE_GROUP,
                 deletion.request(),
                 requireNonNull(deletion.region()),
-                null);
+                null,
+                true);
         return captureHead(chain, custody, chain.getOldest(), order).withForkLayer(Layers.EMPTY);
     }
 
@@ -116,7 +119,7 @@ public record StoredBackup(
                 hasSpec(fork, layout.spec()),
                 null,
                 Backup.ChangeList.EXACT,
-                true);
+                keep.tracksDeletion());
         return new StoredBackup(
                 label, layout, newest.layerId(), fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
     }
