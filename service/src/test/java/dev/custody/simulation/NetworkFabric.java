@@ -47,14 +47,20 @@ public final class NetworkFabric {
 
         private final WireCodec codec = new WireCodec(NodeMessages.TYPES);
         private final long bytesPerSecond;
+        private final boolean delaysHeartbeats;
         private long busyUntilMicros;
 
-        public InboundQueue(long bytesPerSecond) {
+        /** Without {@code delaysHeartbeats}, the bytes wait in the senders' sockets, which the heartbeat connection passes. */
+        public InboundQueue(long bytesPerSecond, boolean delaysHeartbeats) {
+            this.delaysHeartbeats = delaysHeartbeats;
             this.bytesPerSecond = bytesPerSecond;
         }
 
         /** Returns when {@code message}, which is null for a transport heartbeat, leaves the queue. */
         private long enqueueMessage(long arrivalMicros, Message message) {
+            if (!delaysHeartbeats && (message == null || message instanceof BatchedMessage)) {
+                return arrivalMicros;
+            }
             Message content = message instanceof BatchedMessage batched ? batched.content() : message;
             long byteCount = PACKET_OVERHEAD_BYTES + (content == null ? 0 : codec.encodeMessage(content).length);
             busyUntilMicros = Math.max(busyUntilMicros, arrivalMicros) + byteCount * 1_000_000 / bytesPerSecond;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Split groups stand down one after another, while all traffic to one of the losing region's nodes shares a slow queue. */
 final class SlowNodeResyncTest {
@@ -25,17 +26,32 @@ final class SlowNodeResyncTest {
 
     @Test
     void completesEveryStandDownWithoutBulkTraffic() {
-        assertStandDownsComplete(4096, Duration.ofMillis(500));
+        assertStandDownsComplete(4096, Duration.ofMillis(500), true);
     }
 
     @Test
     void completesEveryStandDownBesideBulkTraffic() {
         for (int jobIntervalMillis : List.of(100, 250, 500, 750, 1000)) {
-            assertStandDownsComplete(DISK_BYTES, Duration.ofMillis(jobIntervalMillis));
+            assertStandDownsComplete(DISK_BYTES, Duration.ofMillis(jobIntervalMillis), true);
         }
     }
 
-    private static void assertStandDownsComplete(int survivorBytes, Duration jobInterval) {
+    @Test
+    void completesEveryStandDownWithoutBulkTrafficWhileTheSlowNodeStaysInSync() {
+        assertStandDownsComplete(4096, Duration.ofMillis(500), false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "commits and calls queue behind other groups' bulk data for a slow node that stays in sync",
+            withExceptions = AssertionError.class)
+    void completesEveryStandDownWhileTheSlowNodeStaysInSync() {
+        for (int jobIntervalMillis : List.of(2000, 1500, 1000, 500)) {
+            assertStandDownsComplete(DISK_BYTES, Duration.ofMillis(jobIntervalMillis), false);
+        }
+    }
+
+    private static void assertStandDownsComplete(int survivorBytes, Duration jobInterval, boolean delaysHeartbeats) {
         var pair = new PairFixture();
         pair.restartRegion(pair.south, node -> node.setTransferOptions(TransferOptions.DEFAULT));
         List<String> groupNames = IntStream.range(0, GROUP_COUNT)
@@ -48,7 +64,7 @@ final class SlowNodeResyncTest {
             new ModelDisk(pair.south, groupName, null, new byte[DISK_BYTES]).writeDenseRange(0, survivorBytes);
         }
         List<Status> statuses = groupNames.stream().map(pair.north::awaitStatus).toList();
-        var queue = new NetworkFabric.InboundQueue(SLOW_BYTES_PER_SECOND);
+        var queue = new NetworkFabric.InboundQueue(SLOW_BYTES_PER_SECOND, delaysHeartbeats);
         String slowNode = pair.north.region().listNodeNames().getLast();
         pair.link.setInboundQueue(slowNode, queue);
         pair.north.region().getNetwork().setInboundQueue(slowNode, queue);
