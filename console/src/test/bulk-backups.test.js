@@ -49,7 +49,11 @@ testPage('holds, copies and deletes the selected backups of both regions', 'back
   await waitForText(page, 'custody backup export --output-directory DIR --created-by incident');
   await runAction(page, 'Copy to the other region', 'Done:');
   await waitForText(findRow(page, 'orders'), 'north, south');
-  await runAction(page, 'Hold', 'Done:');
+  const [holdRequest] = await Promise.all([
+    page.waitForRequest((request) => request.postDataJSON()?.action === 'hold_backup'),
+    runAction(page, 'Hold', 'Done:'),
+  ]);
+  assert.equal(holdRequest.postDataJSON().target.all_copies, true);
   assert.deepEqual(
     await listBackups(),
     ALL_COPIES.map((copy) => `${copy} held`),

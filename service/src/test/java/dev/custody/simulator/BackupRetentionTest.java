@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South has deleted the group, and keeps its final state. A restore of that backup outlasts its expiry time. */
 @ParameterizedClass
@@ -130,6 +131,21 @@ final class BackupRetentionTest {
                 .epoch();
 
         assertThat(awaitResult(south, requestId).reason()).isEqualTo(RefusalReason.SPLIT_BRAIN_RISK);
+        assertThat(south.awaitStatus(GROUP_NAME).epoch()).isLessThan(takeoverEpoch);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "during a cut, a region cannot learn of a takeover while its restore stops the servers",
+            withExceptions = AssertionError.class)
+    void staysBelowPeerThatTakesOverDuringCutWhileServersStop() {
+        String requestId = startRestoreWithSlowServer();
+        fixture.pair.cutLink();
+
+        long takeoverEpoch = north.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
+                .epoch();
+        awaitResult(south, requestId);
+
         assertThat(south.awaitStatus(GROUP_NAME).epoch()).isLessThan(takeoverEpoch);
     }
 
