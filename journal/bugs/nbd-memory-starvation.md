@@ -15,5 +15,6 @@
 - **Failed attempt.** A write was first admitted until its group was held. A model-run tester cut the link under 48 busy `strict` groups: all were held at once,
   each with an admitted write. Admission now ends 8 s before the hold, and at half of a short RPO, so such a writer stalls that much sooner.
 - **Limit.** Groups that lose their quorum or their standby's snapshot between that answer and the request still take their shares.
+  `HeldGroupsTest.servesAHealthyGroupBesideFiftyThatStallAfterTheirAdmission` is expected to fail.
 - **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`;
   `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.

@@ -16,7 +16,7 @@
 - **FIN without `DISC`.** A trace of `qemu-nbd` shows that QEMU, `nbdcopy` and `nbdinfo` send `DISC`, and that fio does not. A guest that a proxy cuts off
   therefore differs from fio only in its handshake: QEMU always selects `base:allocation`. Such a client now needs `DISC`.
 - **Limit.** A reconnecting client that selects no context, behind a proxy that sends a FIN within 5 s of a request, sends the same bytes as fio. No rule
-  on the server can refuse for one and not for the other.
+  on the server can refuse for one and not for the other. `TransmissionTest.keepsAClientWithoutMetaContextRegisteredAfterItsProxyCloses` is expected to fail.
 - **Cost.** Two log entries for each such connection, and its attach waits for a commit. After an upgrade, a region that has not
   written a disk since needs `--force` once. After a node has ended one, the next restore or failback needs `--force`, even if the client is gone.
 - **Tests.** `AttachedClientsTest`: `refusesAndNamesAWriterWhoseNodeHasRestartedUntilForced`, `refusesAFailbackToAWriterFromBeforeTheStandDown`,

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HeldGroupsTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -24,10 +25,23 @@ final class HeldGroupsTest {
 
     @Test
     void servesAHealthyGroupBesideFiftyHeldOnes() throws IOException {
+        assertHealthyGroupIsServed(false, TIMEOUT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a group that stalls just after it has admitted a write keeps that write's memory",
+            withExceptions = AssertionError.class)
+    void servesAHealthyGroupBesideFiftyThatStallAfterTheirAdmission() throws IOException {
+        assertHealthyGroupIsServed(true, Duration.ofSeconds(10));
+    }
+
+    private void assertHealthyGroupIsServed(boolean admitsHeldWrites, Duration replyTimeout) throws IOException {
         var groupNames =
                 Stream.concat(HELD_GROUP_NAMES.stream(), Stream.of("orders")).toList();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
                 var server = new TestServer(Duration.ofMinutes(5), ChannelSecurity.PLAIN, groupNames)) {
+            server.admitsHeldWrites = admitsHeldWrites;
             for (String groupName : HELD_GROUP_NAMES) {
                 RawClient held = server.attachClient(groupName + "/data", false);
                 Future<?> _ = executor.submit(() -> held.writeData(0, data));
@@ -36,7 +50,7 @@ final class HeldGroupsTest {
             RawClient healthy = server.attachClient(InMemoryGroup.EXPORT_NAME, false);
 
             assertThat(executor.submit(() -> healthy.writeData(0, data)))
-                    .succeedsWithin(TIMEOUT)
+                    .succeedsWithin(replyTimeout)
                     .isEqualTo(0);
             assertThat(healthy.readData(0, data.length)).isEqualTo(data);
         }

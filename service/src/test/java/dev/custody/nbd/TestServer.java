@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 final class TestServer implements GroupClient, AutoCloseable {
     static final int DISK_BYTES = 40 << 20;
 
-    /** These groups share the shard of {@link #group}, and answer nothing but an attach. */
+    /** These groups share the shard of {@link #group}, and answer nothing but an attach and, with {@link #admitsHeldWrites}, an admission. */
     static final List<String> HELD_GROUP_NAMES = IntStream.iterate(0, index -> index + 1)
             .mapToObj(index -> "held-" + index)
             .filter(name -> Shards.getShardIndex(Names.deriveGroupId(name))
@@ -40,6 +40,7 @@ final class TestServer implements GroupClient, AutoCloseable {
             .toList();
 
     final AtomicInteger heldCallCount = new AtomicInteger();
+    volatile boolean admitsHeldWrites;
     final InMemoryGroup group = new InMemoryGroup(DISK_BYTES);
     final InetSocketAddress address;
     private final ManualGroupClient client = new ManualGroupClient();
@@ -73,7 +74,9 @@ final class TestServer implements GroupClient, AutoCloseable {
     @Override
     public synchronized <R extends GroupReply> CompletableFuture<R> call(
             UUID groupId, GroupRequest<R> request, Duration timeout) {
-        if (!groupId.equals(Names.deriveGroupId("orders")) && !(request instanceof GroupRequest.Attach)) {
+        boolean isAnswered = request instanceof GroupRequest.Attach
+                || (admitsHeldWrites && request instanceof GroupRequest.AwaitAdmission);
+        if (!groupId.equals(Names.deriveGroupId("orders")) && !isAnswered) {
             heldCallCount.incrementAndGet();
             return new CompletableFuture<>();
         }

@@ -5,6 +5,7 @@ import static dev.custody.gateway.InMemoryGroup.EXPORT_NAME;
 import static dev.custody.nbd.RawClient.encodeRequest;
 import static dev.custody.nbd.TestServer.DISK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.custody.model.Blocks;
@@ -13,11 +14,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class TransmissionTest {
     @AutoClose
@@ -249,6 +252,23 @@ final class TransmissionTest {
 
         await().during(Duration.ofMillis(300))
                 .until(() -> server.group.countUnguardedWriters() == (sendsDisconnect ? 0 : 1));
+    }
+
+    /** The node receives the same bytes as in {@link #unregistersAWriterThatItsClientHasClosed}, which stands for fio. */
+    @Test
+    @ExpectedToFail(
+            value = "a proxy's close just after a request cannot be told from that of a client which sends no DISC",
+            withExceptions = AssertionError.class)
+    void keepsAClientWithoutMetaContextRegisteredAfterItsProxyCloses() throws IOException {
+        RawClient proxy = server.attachClient(EXPORT_NAME, false);
+        proxy.writeData(0, new byte[] {1});
+
+        proxy.socket.shutdownOutput();
+        assertThat(proxy.input.read()).isEqualTo(-1);
+
+        assertThatThrownBy(() ->
+                        await().atMost(Duration.ofSeconds(10)).until(() -> server.group.countUnguardedWriters() == 0))
+                .isInstanceOf(ConditionTimeoutException.class);
     }
 
     @Test

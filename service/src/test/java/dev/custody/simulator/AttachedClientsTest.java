@@ -9,6 +9,7 @@ import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -224,6 +225,40 @@ final class AttachedClientsTest {
         assertThat(result.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
         assertThat(result.message()).contains(CLIENT_ADDRESS);
         assertThat(north.runJob(GROUP_NAME, JobAction.RESTORE_AS_GROUP, true, target)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void startsADrillAgainWithoutForceOnceItsClientHasClosed() {
+        Site south = pair.south;
+        String drillName = Names.formatDrillName(GROUP_NAME);
+        assertThat(south.runJob(GROUP_NAME, JobAction.START_DRILL, false, JobTarget.NONE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        var client = new ModelDisk(south, drillName, null, new byte[Blocks.BLOCK_BYTES]);
+        client.writeDenseRange(0, Blocks.BLOCK_BYTES);
+        south.runJob(drillName, JobAction.STOP_DRILL, false, JobTarget.NONE);
+        assertThat(south.runJob(GROUP_NAME, JobAction.START_DRILL, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+
+        client.close();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(south.runJob(GROUP_NAME, JobAction.START_DRILL, false, JobTarget.NONE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void restoresUnderADeletedNameWithoutForceOnceItsClientHasClosed() {
+        closeClient(attachAndWrite());
+        pair.runJob(north, JobAction.DELETE_GROUP);
+
+        var target = new JobTarget(backupId, GROUP_NAME, false);
+
+        assertThat(north.runJob(GROUP_NAME, JobAction.RESTORE_AS_GROUP, false, target)
                         .outcome())
                 .isEqualTo(Outcome.DONE);
     }
