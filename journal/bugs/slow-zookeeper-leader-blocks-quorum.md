@@ -6,5 +6,7 @@
   other follower to be a quorum, and joined it again.
 - **Fix.** A member that has failed to synchronize with a leader does not join that leader again for 4 s. The others then elect one of themselves. The rule only
   discards votes, so it cannot elect a member that ZooKeeper would not.
+- **Failed attempt.** Discarding only the votes passed the test, but not on real processes: the stuck leader's answers still counted as a better candidate, and
+  interrupted the election's final wait each time.
 - **Cost.** A follower whose synchronization with a healthy leader fails rejoins 4 s later.
 - **Test.** `EmbeddedMemberTest.electsAnotherLeaderWhileWinnersDiskHangs`.

@@ -183,6 +183,9 @@ final class GuardedPeer extends QuorumPeer {
         private final QuorumCnxManager connections;
         private long startNanos;
 
+        /** The leader with which this member has just failed to synchronize, once it is known to be leading still. */
+        private long stuckLeaderId;
+
         GuardedElection(QuorumCnxManager connections) {
             super(GuardedPeer.this, connections);
             this.connections = connections;
@@ -197,6 +200,7 @@ final class GuardedPeer extends QuorumPeer {
             try {
                 electingHistory = new History(getCurrentEpoch(), getLastLoggedZxid());
                 startNanos = System.nanoTime();
+                stuckLeaderId = NO_LEADER;
                 Vote winner = super.lookForLeader();
                 unsynchronizedLeaderId = winner == null ? NO_LEADER : winner.getId();
                 return winner;
@@ -237,10 +241,24 @@ final class GuardedPeer extends QuorumPeer {
             // The followers of a leader with a slow disk time out in turn, and each would rejoin because the other
             // still follows.
             if (candidate.getId() == unsynchronizedLeaderId
-                    && System.nanoTime() - startNanos < REJOIN_DELAY.toNanos()) {
-                countedVotes.values().removeIf(vote -> vote.getState() != ServerState.LOOKING);
+                    && isRejoinDelayed()
+                    && countedVotes.values().removeIf(vote -> vote.getState() != ServerState.LOOKING)
+                    && candidate.getState() != ServerState.LOOKING) {
+                stuckLeaderId = candidate.getId();
             }
             return super.getVoteTracker(countedVotes, candidate);
+        }
+
+        /** Each answer of a stuck leader would otherwise count as a better candidate, and keep the election from ending. */
+        @Override
+        protected boolean totalOrderPredicate(
+                long newId, long newZxid, long newEpoch, long currentId, long currentZxid, long currentEpoch) {
+            return !(newId == stuckLeaderId && isRejoinDelayed())
+                    && super.totalOrderPredicate(newId, newZxid, newEpoch, currentId, currentZxid, currentEpoch);
+        }
+
+        private boolean isRejoinDelayed() {
+            return System.nanoTime() - startNanos < REJOIN_DELAY.toNanos();
         }
     }
 }
