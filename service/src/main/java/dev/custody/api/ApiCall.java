@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import dev.custody.api.model.Json;
+import dev.custody.control.ChangeScope;
 import dev.custody.security.Caller;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -57,16 +58,16 @@ final class ApiCall {
 
     /** See {@link ChangeRequest#beginChange}. Returns null for a dry run. */
     @Nullable
-    Integer beginChange() {
+    Integer beginChange(ChangeScope scope) {
         ChangeRequest change = context.attribute(CHANGE_ATTRIBUTE);
-        return change == null ? null : change.beginChange();
+        return change == null ? null : change.beginChange(scope);
     }
 
     /** See {@link ChangeRequest#checkNotSuperseded}. A dry run passes. */
-    void checkNotSuperseded() {
+    void checkNotSuperseded(ChangeScope scope) {
         ChangeRequest change = context.attribute(CHANGE_ATTRIBUTE);
         if (change != null) {
-            change.checkNotSuperseded();
+            change.checkNotSuperseded(scope);
         }
     }
 

@@ -27,6 +27,7 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,14 +68,15 @@ public final class ApiServer implements AutoCloseable {
         this.settings = settings;
         this.monitor = monitor;
         memory = new RequestMemory(settings.maxRequestMemoryBytes());
-        auditor = new RequestAuditor(auditTrail, changes);
+        auditor = new RequestAuditor(auditTrail, changes, new ReentrantLock(true));
         console = new ConsolePages(region, settings.tls() != null);
         GroupCalls calls = new GroupCalls(groupClient);
         GroupFinder finder = new GroupFinder(region, calls);
         routes.addAll(new MonitoringRoutes(monitor).listRoutes());
         routes.add(Route.createRawGet("/v1/openapi.yaml", Role.VIEWER, ApiServer::serveOpenApi));
         routes.add(Route.createGet("/v1/caller", ApiServer::describeCaller).allowWhileStarting());
-        routes.add(Route.createGet("/v1/change-count", _ -> new ChangeCount(changes.readCount())));
+        routes.add(Route.createGet(
+                "/v1/change-count", _ -> new ChangeCount(changes.readTable().getCount())));
         routes.addAll(
                 new RegionRoutes(settings.nodeName(), settings.tls() != null, region, maintenance, finder, monitor)
                         .listRoutes());
@@ -221,7 +223,6 @@ public final class ApiServer implements AutoCloseable {
             case RegionException failure ->
                 switch (failure.getKind()) {
                     case REFUSED -> ApiError.Code.REFUSED;
-                    case SUPERSEDED -> ApiError.Code.SUPERSEDED;
                     case UNAVAILABLE -> ApiError.Code.UNAVAILABLE;
                 };
             case HttpResponseException failure ->

@@ -3,8 +3,12 @@ package dev.custody.api;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ChangeCount;
 import dev.custody.control.ChangeRequestCounter;
+import dev.custody.control.ChangeScope;
+import dev.custody.control.ChangeTable;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.util.BufferUtil;
@@ -12,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a request that its client has abandoned from undoing a later one. The header {@link ChangeCount#HEADER} proves
- * that no other change lies in between. Without it, only a closed connection shows that the client has left.
+ * that no related change lies in between. Without it, only a closed connection shows that the client has left.
  */
 final class ChangeRequest {
     private static final Pattern COUNT = Pattern.compile("\\d{1,18}");
+    private static final long LOCK_TIMEOUT_SECONDS = 2;
 
     private final Context context;
     private final ChangeRequestCounter counter;
+    private final Lock lock;
 
     /** Includes this request once it has begun. Null without the header. */
     private @Nullable Integer expectedCount;
@@ -26,7 +32,8 @@ final class ChangeRequest {
     private boolean hasBegun;
 
     /** The request's body must have been read. */
-    ChangeRequest(Context context, ChangeRequestCounter counter) {
+    ChangeRequest(Context context, ChangeRequestCounter counter, Lock lock) {
+        this.lock = lock;
         this.context = context;
         this.counter = counter;
         String text = context.header(ChangeCount.HEADER);
@@ -38,31 +45,64 @@ final class ChangeRequest {
         expectedCount = text == null ? null : Integer.valueOf(text);
     }
 
-    /** Counts the request, once. Returns the count on which its writes must be conditional, or null without the header. */
+    /**
+     * Counts the request at the first call, and throws if it is superseded. Returns the present count, on which the next write
+     * must be conditional, or null without the header. If that write finds another count, call this again.
+     */
     @Nullable
-    Integer beginChange() {
-        if (!hasBegun) {
-            if (!counter.tryIncrement(expectedCount)) {
-                throw createSupersededError();
-            }
-            hasBegun = true;
-            expectedCount = expectedCount == null ? null : expectedCount + 1;
-        }
+    Integer beginChange(ChangeScope scope) {
+        ChangeTable table = hasBegun ? readCheckedTable(scope) : recordChange(scope);
         if (expectedCount == null) {
             checkClientConnected(context);
+            return null;
         }
-        return expectedCount;
+        return table.getCount();
     }
 
     /**
      * Throws if a later change may have begun. The node can be paused at any point, so call it after reading the state
      * to be changed, and make the change conditional on that state.
      */
-    void checkNotSuperseded() {
-        if (expectedCount == null) {
-            checkClientConnected(context);
-        } else if (!counter.hasCount(expectedCount)) {
+    void checkNotSuperseded(ChangeScope scope) {
+        Integer count;
+        do {
+            count = beginChange(scope);
+        } while (count != null && !counter.hasCount(count));
+    }
+
+    private ChangeTable recordChange(ChangeScope scope) {
+        // The lock only keeps this node's requests from contending. Without a quorum, they must not fail one after
+        // another.
+        boolean isLocked = tryLock();
+        try {
+            ChangeTable table;
+            do {
+                table = readCheckedTable(scope).recordChange(scope);
+            } while (!counter.tryStoreTable(table));
+            hasBegun = true;
+            expectedCount = expectedCount == null ? null : table.getCount();
+            return table;
+        } finally {
+            if (isLocked) {
+                lock.unlock();
+            }
+        }
+    }
+
+    private ChangeTable readCheckedTable(ChangeScope scope) {
+        ChangeTable table = counter.readTable();
+        if (expectedCount != null && table.supersedesRequest(scope, expectedCount)) {
             throw createSupersededError();
+        }
+        return table;
+    }
+
+    private boolean tryLock() {
+        try {
+            return lock.tryLock(LOCK_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 
@@ -92,7 +132,7 @@ final class ChangeRequest {
     private static ApiException createSupersededError() {
         return new ApiException(
                 ApiError.Code.SUPERSEDED,
-                "another change has begun in the region since %s was read; read it again, and repeat the request"
+                "a related change has begun in the region since %s was read; read it again, and repeat the request"
                         .formatted(ChangeCount.HEADER));
     }
 }

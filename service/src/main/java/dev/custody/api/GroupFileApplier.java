@@ -9,6 +9,7 @@ import dev.custody.api.model.ApplyResult.GroupChange;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupFileValidator;
 import dev.custody.api.model.GroupFileValidator.ValidGroup;
+import dev.custody.control.ChangeScope;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
@@ -45,15 +46,17 @@ final class GroupFileApplier {
     }
 
     /** Each group refuses its spec if it has changed since the state that was read before {@code checkNotSuperseded}. */
-    ApplyResult applyFile(GroupFile file, boolean dryRun, boolean force, Runnable checkNotSuperseded) {
+    ApplyResult applyFile(GroupFile file, boolean dryRun, boolean force, ApiCall call) {
         Map<String, ValidGroup> groups = validateFile(file);
+        ChangeScope scope = ChangeScope.createForApply(groups.keySet());
+        call.beginChange(scope);
         Set<String> placedNames = groups.keySet().stream()
                 .filter(name -> region.findPlacement(name) != null)
                 .collect(Collectors.toSet());
         Map<String, GroupReply.Detail> details = calls.readDetails(placedNames, GroupCalls.COMMAND_TIMEOUT);
         Map<String, GroupChange> changes = planChanges(groups, placedNames, details);
         if (!listPendingGroups(changes).isEmpty() && !hasRejection(changes)) {
-            checkNotSuperseded.run();
+            call.checkNotSuperseded(scope);
         }
         sendSpecs(
                 listPendingGroups(changes).stream()

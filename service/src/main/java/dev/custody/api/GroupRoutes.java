@@ -46,10 +46,7 @@ final class GroupRoutes {
                         "/v1/groups/apply",
                         "apply_groups",
                         call -> applier.applyFile(
-                                call.readBody(GroupFile.class),
-                                call.getFlag("dry_run"),
-                                call.getFlag("force"),
-                                call::checkNotSuperseded),
+                                call.readBody(GroupFile.class), call.getFlag("dry_run"), call.getFlag("force"), call),
                         "dry_run",
                         "force"),
                 Route.createGet("/v1/groups/{name}", call -> showGroup(call.getPathParameter("name"))),

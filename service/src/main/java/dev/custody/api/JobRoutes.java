@@ -52,7 +52,7 @@ final class JobRoutes {
     private final ResyncTransfers transfers;
     private final GroupCalls calls;
 
-    /** Selecting groups can take 10 s. The repeat of a superseded submission skips it, so frequent changes cannot starve a job. */
+    /** Selecting groups can take 10 s. The repeat of a superseded submission skips it, and so is less likely to be superseded again. */
     private final Cache<Submission, List<JobDefinition.Group>> unstoredGroups = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_GROUP_COUNT)
             .weigher((Submission _, List<JobDefinition.Group> groups) -> groups.size() + 1)

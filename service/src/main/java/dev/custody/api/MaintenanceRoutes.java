@@ -6,6 +6,7 @@ import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.NodeChangeView;
 import dev.custody.api.model.RegionRecoveryRequest;
 import dev.custody.api.model.RegionRecoveryView;
+import dev.custody.control.ChangeScope;
 import dev.custody.control.Maintenance;
 import dev.custody.control.Maintenance.NodeChange;
 import dev.custody.control.Region;
@@ -52,7 +53,7 @@ final class MaintenanceRoutes {
     }
 
     private Maintenance restrictToCall(ApiCall call) {
-        return maintenance.restrictToChange(call.beginChange());
+        return maintenance.restrictToChange(() -> call.beginChange(ChangeScope.REGION));
     }
 
     private static Route createNodeRoute(

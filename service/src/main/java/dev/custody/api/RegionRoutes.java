@@ -11,6 +11,7 @@ import dev.custody.api.model.PairRequest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
 import dev.custody.config.ProductVersion;
+import dev.custody.control.ChangeScope;
 import dev.custody.control.Maintenance;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
@@ -95,8 +96,8 @@ final class RegionRoutes {
                 peer.name(), peer.regionId(), peer.linkAddresses(), requireNonNullElse(peer.apiAddresses(), List.of()));
         return describeRegion(
                 peer.replace()
-                        ? region.replacePeer(identity, issuesOddEpochs, call.beginChange())
-                        : region.pairWith(identity, issuesOddEpochs, call.beginChange()));
+                        ? region.replacePeer(identity, issuesOddEpochs, () -> call.beginChange(ChangeScope.REGION))
+                        : region.pairWith(identity, issuesOddEpochs, () -> call.beginChange(ChangeScope.REGION)));
     }
 
     /** The peer may have returned while the operator was asked for confirmation. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * Records each changing request before it runs, so a request that cannot be recorded changes nothing. It reads only
  * the conventions that all routes share, and therefore covers a new route without any code for it.
  */
-record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes) {
+record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock changeLock) {
     private static final Logger LOG = LoggerFactory.getLogger(RequestAuditor.class);
     private static final String REQUEST_ID_HEADER = "X-Request-Id";
     private static final String REQUEST_ID = "request_id";
@@ -69,15 +70,7 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes) {
             ChangeRequest.checkClientConnected(context);
             return;
         }
-        var change = new ChangeRequest(context, changes);
-        new ApiCall(context).setChange(change);
-        if (route.path().equals(JobRoutes.JOBS_PATH)) {
-            // Counted only after its groups are selected. Slow submissions would otherwise supersede each other in
-            // turn.
-            change.checkNotSuperseded();
-        } else {
-            change.beginChange();
-        }
+        new ApiCall(context).setChange(new ChangeRequest(context, changes, changeLock));
     }
 
     /** A response with status 200 can report groups that were refused or have failed. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +27,7 @@ record GroupRecoveryOrder(
         boolean acceptDataLoss,
         @Nullable Map<String, String> confirmedRisks,
         boolean dryRun,
-        @Nullable Integer changeCount) {
+        Supplier<@Nullable Integer> checkChange) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupRecoveryOrder.class);
 
     private record Attempt(
@@ -89,7 +90,7 @@ record GroupRecoveryOrder(
     private boolean tryStoreRecovery(Placement proposal, String message) {
         boolean stored = new ZooKeeperChangeRequestCounter(curator)
                         .tryWrite(
-                                changeCount,
+                                checkChange,
                                 () -> curator.transactionOp()
                                         .setData()
                                         .withVersion(proposal.version())

@@ -5,6 +5,7 @@ import dev.custody.model.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,8 @@ public interface Maintenance {
     /** {@code lostMembers} are the ZooKeeper members that do not answer, and {@code message} says what could be lost. */
     record RegionRecoveryResult(List<String> lostMembers, String message) {}
 
-    /** Returns a view whose writes fail once the {@link ChangeRequestCounter} differs from {@code changeCount}, unless that is null. */
-    Maintenance restrictToChange(@Nullable Integer changeCount);
+    /** Returns a view whose writes are each conditional on the {@link ChangeRequestCounter} that {@code checkChange} returns, unless that is null. */
+    Maintenance restrictToChange(Supplier<@Nullable Integer> checkChange);
 
     /** Starts or ends the moving of a node's replicas to other nodes. */
     NodeChange setDraining(String nodeName, boolean draining, boolean dryRun);

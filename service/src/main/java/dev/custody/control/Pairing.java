@@ -9,6 +9,7 @@ import dev.custody.model.RegionPair;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,8 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
         return state;
     }
 
-    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, boolean replace, @Nullable Integer changeCount) {
+    RegionPair pairWith(
+            RegionIdentity peer, boolean issuesOddEpochs, boolean replace, Supplier<@Nullable Integer> checkChange) {
         checkIdentity(peer);
         while (true) {
             Stat stat = new Stat();
@@ -45,7 +47,7 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
                     state.formatVersion(), state.name(), state.id(), peer, issuesOddEpochs, replacedIds);
             if (new ZooKeeperChangeRequestCounter(curator)
                     .tryWrite(
-                            changeCount,
+                            checkChange,
                             () -> curator.transactionOp()
                                     .setData()
                                     .withVersion(stat.getVersion())

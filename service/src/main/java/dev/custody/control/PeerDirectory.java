@@ -47,7 +47,8 @@ final class PeerDirectory {
     private void receiveIdentity(RegionIdentity peer) {
         RegionPair pair = region.findRegionPair();
         if (pair != null && !peer.equals(region.findPeerIdentity()) && receivedIdentity.getAndSet(peer) == null) {
-            executor.execute(() -> region.pairWith(receivedIdentity.getAndSet(null), pair.issuesOddEpochs(), null));
+            executor.execute(
+                    () -> region.pairWith(receivedIdentity.getAndSet(null), pair.issuesOddEpochs(), () -> null));
         }
     }
 }

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +55,12 @@ public interface Region {
     /**
      * Pairs this region with {@code peer}, and blocks until that is durable. Repeating it only refreshes the peer's link
      * addresses. It is refused for a peer with this region's name, and for another peer or parity than the stored one.
-     * Unless {@code changeCount} is null, it fails once the {@link ChangeRequestCounter} differs from that.
+     * The write is conditional on the {@link ChangeRequestCounter} that {@code checkChange} returns, unless that is null.
      */
-    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, @Nullable Integer changeCount);
+    RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, Supplier<@Nullable Integer> checkChange);
 
     /** Like {@link #pairWith}, but accepts another region that has the stored peer's name. The old one is then refused. */
-    RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, @Nullable Integer changeCount);
+    RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, Supplier<@Nullable Integer> checkChange);
 
     /** Returns the started ZooKeeper client. Its operations fail after a few retries while there is no quorum. */
     CuratorFramework getCurator();

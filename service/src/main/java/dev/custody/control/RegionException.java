@@ -10,8 +10,6 @@ public final class RegionException extends RuntimeException {
     public enum Kind {
         /** The region's state does not allow the change, and nothing was changed. */
         REFUSED,
-        /** A later change has begun in the region, and nothing was changed. */
-        SUPERSEDED,
         /** The configuration store did not answer. The change may have taken effect, and is safe to repeat. */
         UNAVAILABLE
     }

@@ -1,38 +1,33 @@
 package dev.custody.control;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the count as the version of one znode. */
+/** Keeps the count as the version of one znode, whose data is the rest of the {@link ChangeTable}. */
 public record ZooKeeperChangeRequestCounter(CuratorFramework curator) implements ChangeRequestCounter {
     private static final String PATH = "/changes";
-    private static final int ANY_VERSION = -1;
 
     @Override
-    public int readCount() {
-        Stat stat = StoreClient.callStore(() -> curator.checkExists().forPath(PATH));
-        if (stat != null) {
-            return stat.getVersion();
+    public ChangeTable readTable() {
+        if (StoreClient.callStore(() -> curator.checkExists().forPath(PATH)) == null) {
+            StoreClient.tryWrite(() -> curator.create().forPath(PATH, new byte[0]));
         }
-        StoreClient.tryWrite(() -> curator.create().forPath(PATH));
-        return 0;
+        Stat stat = new Stat();
+        byte[] cells = StoreClient.callStore(
+                () -> curator.getData().storingStatIn(stat).forPath(PATH));
+        return new ChangeTable(stat.getVersion(), cells);
     }
 
     @Override
-    public boolean tryIncrement(@Nullable Integer expectedCount) {
-        if (expectedCount == null) {
-            readCount();
-        }
-        return StoreClient.tryWrite(() -> curator.setData()
-                .withVersion(requireNonNullElse(expectedCount, ANY_VERSION))
-                .forPath(PATH));
+    public boolean tryStoreTable(ChangeTable table) {
+        return StoreClient.tryWrite(
+                () -> curator.setData().withVersion(table.getCount() - 1).forPath(PATH, table.encodeCells()));
     }
 
     /** A transaction passes through the leader, whereas a read could be outdated. */
@@ -42,29 +37,23 @@ public record ZooKeeperChangeRequestCounter(CuratorFramework curator) implements
     }
 
     /**
-     * Like {@link StoreClient#tryWrite}, but writes only while the count is {@code expectedCount}, and throws otherwise.
-     * With null, it writes at any count.
+     * Like {@link StoreClient#tryWrite}, but writes only while the count is the one that {@code checkChange} has just returned.
+     * That throws if the request is superseded, and returns null for a write at any count.
      */
-    boolean tryWrite(@Nullable Integer expectedCount, Callable<CuratorOp> createOperation) {
-        return tryWriteAll(expectedCount, () -> List.of(createOperation.call()));
+    boolean tryWrite(Supplier<@Nullable Integer> checkChange, Callable<CuratorOp> createOperation) {
+        return tryWriteAll(checkChange, () -> List.of(createOperation.call()));
     }
 
     /** Like {@link #tryWrite}, for several operations in one transaction. */
-    boolean tryWriteAll(@Nullable Integer expectedCount, Callable<List<CuratorOp>> createOperations) {
-        boolean isWritten = StoreClient.tryWrite(() -> {
+    boolean tryWriteAll(Supplier<@Nullable Integer> checkChange, Callable<List<CuratorOp>> createOperations) {
+        Integer expectedCount = checkChange.get();
+        return StoreClient.tryWrite(() -> {
             List<CuratorOp> operations = new ArrayList<>(createOperations.call());
             if (expectedCount != null) {
                 operations.addFirst(createCheck(expectedCount));
             }
             return curator.transaction().forOperations(operations);
         });
-        if (!isWritten && expectedCount != null && !hasCount(expectedCount)) {
-            throw new RegionException(
-                    RegionException.Kind.UNAVAILABLE,
-                    "another change began in the region before this one was complete; send the request again",
-                    null);
-        }
-        return isWritten;
     }
 
     /** Returns an operation that fails its transaction with {@code BadVersionException} at any other count. */

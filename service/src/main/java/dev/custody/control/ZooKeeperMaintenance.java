@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
@@ -30,13 +31,13 @@ record ZooKeeperMaintenance(
         RegionCaches caches,
         EnsembleAccess ensembleAccess,
         CopySurveyor surveyor,
-        @Nullable Integer changeCount)
+        Supplier<@Nullable Integer> checkChange)
         implements Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMaintenance.class);
 
     @Override
-    public Maintenance restrictToChange(@Nullable Integer newChangeCount) {
-        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor, newChangeCount);
+    public Maintenance restrictToChange(Supplier<@Nullable Integer> newCheckChange) {
+        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor, newCheckChange);
     }
 
     @Override
@@ -127,7 +128,7 @@ record ZooKeeperMaintenance(
             }
         }
         return new GroupRecoveryOrder(
-                        curator, caches, surveyor, lostNodes, acceptDataLoss, confirmedRisks, dryRun, changeCount)
+                        curator, caches, surveyor, lostNodes, acceptDataLoss, confirmedRisks, dryRun, checkChange)
                 .recoverGroups(groupNames);
     }
 
@@ -167,7 +168,7 @@ record ZooKeeperMaintenance(
     /** Returns false, having changed nothing, if another drain or removal has followed {@code version}. */
     private boolean tryChangeMembership(int version, String nodeName, boolean draining, boolean removesNode) {
         String drainingPath = Znodes.DRAINING + "/" + nodeName;
-        boolean changed = new ZooKeeperChangeRequestCounter(curator).tryWriteAll(changeCount, () -> {
+        boolean changed = new ZooKeeperChangeRequestCounter(curator).tryWriteAll(checkChange, () -> {
             List<CuratorOp> operations = new ArrayList<>();
             operations.add(
                     curator.transactionOp().setData().withVersion(version).forPath(Znodes.DRAINING));

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.state.ConnectionState;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     }
 
     public Maintenance createMaintenance(EnsembleAccess ensembleAccess, CopySurveyor surveyor) {
-        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor, null);
+        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor, () -> null);
     }
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
@@ -248,13 +249,14 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     }
 
     @Override
-    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, @Nullable Integer changeCount) {
-        return pairing.pairWith(peer, issuesOddEpochs, false, changeCount);
+    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, Supplier<@Nullable Integer> checkChange) {
+        return pairing.pairWith(peer, issuesOddEpochs, false, checkChange);
     }
 
     @Override
-    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, @Nullable Integer changeCount) {
-        return pairing.pairWith(peer, issuesOddEpochs, true, changeCount);
+    public RegionPair replacePeer(
+            RegionIdentity peer, boolean issuesOddEpochs, Supplier<@Nullable Integer> checkChange) {
+        return pairing.pairWith(peer, issuesOddEpochs, true, checkChange);
     }
 
     @Override

@@ -7,7 +7,7 @@ info:
     are refused. Only a request that failed with status 500 or 503 may have taken effect, and it is safe to send again.
     Changes and reads of disk content need an operator's token. A change without a request_id can carry one in the
     header X-Request-Id, for the audit trail. A change that has the header X-Change-Count fails with superseded
-    if another has begun since that count was read; a client that may abandon a request needs it. A node without a ZooKeeper quorum answers from its cache of nodes and
+    if a related one has begun since that count was read; a client that may abandon a request needs it. A node without a ZooKeeper quorum answers from its cache of nodes and
     placements, and gives that cache's age in the response header X-Cache-Age-Seconds.
 security:
   - token: []

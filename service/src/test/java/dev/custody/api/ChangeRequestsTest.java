@@ -8,25 +8,31 @@ import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.RegionView;
+import dev.custody.control.ChangeScope;
 import dev.custody.control.jobs.Job;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.JobAction;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds for every route that changes something: its dry runs, and its place among other changes. */
 class ChangeRequestsTest {
     private static final String RESYNC = "{'request_id': 'r1', 'action': 'resync', 'groups': {'all': true}}";
+
+    private static final String PAIRING =
+            "{'name': 'south', 'region_id': '%s', 'link_addresses': {'south-1': 'host:1'}}".formatted(new UUID(0, 2));
+    private static final ChangeScope RELATED_SCOPE =
+            ChangeScope.createForJob("later", JobAction.TAKEOVER, Stream.of("a"));
 
     @AutoClose
     private final ApiFixture api = new ApiFixture();
@@ -58,15 +64,63 @@ class ChangeRequestsTest {
         assertThat(api.region.changes).isEmpty();
     }
 
-    @Test
-    void refusesEveryChangeWithOutdatedCount() {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # abandoned action | later action | its group | is superseded
+            takeover           | release      | a | true
+            takeover           | delete_group | a | true
+            takeover           | release      | b | false
+            takeover           | pause_mirror | a | false
+            pause_mirror       | resume_mirror | a | true
+            pause_mirror       | release      | a | true
+            pause_mirror       | resume_mirror | b | false
+            delete_group       | resume_mirror | a | true
+            """)
+    void isSupersededOnlyByRelatedChange(String action, String laterAction, String laterGroup, boolean isSuperseded) {
+        String template = "{'request_id': '%s', 'action': '%s', 'groups': {'names': ['%s']}}";
+        api.createGroups("b");
         setCurrentCount();
-        api.post("/v1/jobs", RESYNC, JobView.class);
+        api.post("/v1/jobs", template.formatted("later", laterAction, laterGroup), JobView.class);
 
-        listChangePaths().stream()
-                .filter(path -> !path.equals("/v1/region/recover"))
-                .forEach(path -> api.expectError("POST", path, "{}", ApiError.Code.SUPERSEDED));
-        assertThat(api.jobStore.getJob("r1").isFinished()).isFalse();
+        int statusCode = api.sendRequest("POST", "/v1/jobs", template.formatted("r2", action, "a"))
+                .statusCode();
+
+        assertThat(statusCode).isEqualTo(isSuperseded ? 409 : 200);
+        assertThat(api.jobStore.findJob("r2") == null).isEqualTo(isSuperseded);
+    }
+
+    @Test
+    void storesTakeoverThatUnrelatedChangeOvertakes() {
+        setCurrentCount();
+        api.changeCounter.overtakingScope = ChangeScope.createForApply(List.of("a"));
+
+        api.post("/v1/jobs", "{'request_id': 'r2', 'action': 'takeover', 'groups': {'all': true}}", JobView.class);
+
+        assertThat(api.jobStore.findJob("r2")).isNotNull();
+    }
+
+    @Test
+    void failedSubmissionSupersedesItsCopy() {
+        String body = "{'request_id': 'r2', 'action': 'resync', 'groups': {'split': true}}";
+        setCurrentCount();
+        api.expectError("POST", "/v1/jobs", body, ApiError.Code.EMPTY_SELECTION);
+        api.region.getGroup("a").split = true;
+
+        api.expectError("POST", "/v1/jobs", body, ApiError.Code.SUPERSEDED);
+    }
+
+    @Test
+    void refusesApplyAndPairingWithOutdatedCount() {
+        setCurrentCount();
+        api.createGroups("a");
+        api.post("/v1/region/pair", PAIRING, RegionView.class);
+
+        api.expectError(
+                "POST",
+                "/v1/groups/apply",
+                "{'groups': [%s]}".formatted(ApiFixture.formatGroup("a", "north", "2GiB")),
+                ApiError.Code.SUPERSEDED);
+        api.expectError("POST", "/v1/region/pair", PAIRING, ApiError.Code.SUPERSEDED);
     }
 
     @ParameterizedTest
@@ -78,7 +132,7 @@ class ChangeRequestsTest {
     void refusesChangeThatAnotherOvertakesAfterItHasBegun(String path, String body) {
         Job job = api.jobStore.getJob("r1");
         setCurrentCount();
-        api.changeCounter.isOvertaken = true;
+        api.changeCounter.overtakingScope = RELATED_SCOPE;
 
         api.expectError("POST", path, body, ApiError.Code.SUPERSEDED);
 
@@ -89,7 +143,7 @@ class ChangeRequestsTest {
     @Test
     void storesNoJobThatAnotherChangeOvertakesAfterItHasBegun() {
         setCurrentCount();
-        api.changeCounter.isOvertaken = true;
+        api.changeCounter.overtakingScope = RELATED_SCOPE;
 
         api.sendRequest("POST", "/v1/jobs", "{'request_id': 'r2', 'action': 'pause_mirror', 'groups': {'all': true}}");
 
@@ -100,9 +154,9 @@ class ChangeRequestsTest {
     void repeatsSupersededSubmissionWithoutSelectingGroupsAgain() {
         String body = "{'request_id': 'r2', 'action': 'pause_mirror', 'groups': {'all': true}}";
         setCurrentCount();
-        api.changeCounter.isOvertaken = true;
+        api.changeCounter.overtakingScope = RELATED_SCOPE;
         api.expectError("POST", "/v1/jobs", body, ApiError.Code.SUPERSEDED);
-        api.changeCounter.isOvertaken = false;
+        api.changeCounter.overtakingScope = null;
         api.region.getGroup("a").available = false;
         setCurrentCount();
 
@@ -113,35 +167,24 @@ class ChangeRequestsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "one count covers all changes, so unrelated ones supersede each attempt",
-            withExceptions = AssertionError.class)
-    void appliesFileBesideFrequentUnrelatedChanges() {
+    void appliesFileThatUnrelatedChangeOvertakes() {
         String body = "{'groups': [%s]}".formatted(ApiFixture.formatGroup("a", "north", "2GiB"));
-        api.region.beforeCall = () -> {
-            api.headers.remove(ChangeCount.HEADER);
-            api.sendRequest("POST", "/v1/jobs/r1/cancel", "{}");
-        };
+        setCurrentCount();
+        api.changeCounter.overtakingScope = ChangeScope.createForApply(List.of("b"));
 
-        IntStream statusCodes = IntStream.range(0, 3).map(_ -> {
-            setCurrentCount();
-            return api.sendRequest("POST", "/v1/groups/apply", body).statusCode();
-        });
+        api.post("/v1/groups/apply", body, ApplyResult.class);
 
-        assertThat(statusCodes).contains(200);
+        assertThat(api.region.changes).hasSize(1);
     }
 
     @Test
     void pairsOnlyAtCountOfItsRequest() {
         setCurrentCount();
 
-        api.post(
-                "/v1/region/pair",
-                "{'name': 'south', 'region_id': '%s', 'link_addresses': {'south-1': 'host:1'}}"
-                        .formatted(new UUID(0, 2)),
-                RegionView.class);
+        api.post("/v1/region/pair", PAIRING, RegionView.class);
 
-        assertThat(api.region.pairingChangeCount).isEqualTo(api.changeCounter.readCount());
+        assertThat(api.region.pairingChangeCount)
+                .isEqualTo(api.changeCounter.readTable().getCount());
     }
 
     @ParameterizedTest

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 
 /** A region named north whose groups answer at once from a table. It records every request that could change one. */
@@ -66,7 +67,6 @@ final class FakeRegion implements Region, GroupClient {
     private final Map<UUID, Group> groups = new ConcurrentHashMap<>();
     final List<GroupRequest<?>> changes = new CopyOnWriteArrayList<>();
     volatile RegionPair pair = new RegionPair("north", "south", true);
-    volatile Runnable beforeCall = () -> {};
     RegionIdentity peerIdentity;
     volatile Integer pairingChangeCount;
 
@@ -77,7 +77,6 @@ final class FakeRegion implements Region, GroupClient {
     @Override
     @SuppressWarnings("unchecked")
     public <R extends GroupReply> CompletableFuture<R> call(UUID groupId, GroupRequest<R> request, Duration timeout) {
-        beforeCall.run();
         Group group = groups.get(groupId);
         return group.available
                 ? CompletableFuture.completedFuture((R) answerRequest(group, request))
@@ -264,17 +263,17 @@ final class FakeRegion implements Region, GroupClient {
     }
 
     @Override
-    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, Integer changeCount) {
-        return pairWith(peer, issuesOddEpochs, changeCount);
+    public RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, Supplier<Integer> checkChange) {
+        return pairWith(peer, issuesOddEpochs, checkChange);
     }
 
     @Override
-    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, Integer changeCount) {
+    public RegionPair pairWith(RegionIdentity peer, boolean issuesOddEpochs, Supplier<Integer> checkChange) {
         if (pair != null && !pair.peerRegion().equals(peer.name())) {
             throw RegionException.createRefusal("already paired");
         }
         peerIdentity = peer;
-        pairingChangeCount = changeCount;
+        pairingChangeCount = checkChange.get();
         pair = new RegionPair(getName(), peer.name(), issuesOddEpochs);
         return pair;
     }

@@ -1,30 +1,31 @@
 package dev.custody.api;
 
 import dev.custody.control.ChangeRequestCounter;
-import java.util.concurrent.atomic.AtomicInteger;
+import dev.custody.control.ChangeScope;
+import dev.custody.control.ChangeTable;
 
 final class InMemoryChangeRequestCounter implements ChangeRequestCounter {
-    private final AtomicInteger count = new AtomicInteger();
+    private volatile ChangeTable table = new ChangeTable(0, new byte[0]);
 
-    /** Makes another change begin directly after each increment, as during a pause of the node. */
-    volatile boolean isOvertaken;
+    /** Unless null, a change of this scope begins directly after each other one, as during a pause of the node. */
+    volatile ChangeScope overtakingScope;
 
     @Override
-    public int readCount() {
-        return count.get();
+    public ChangeTable readTable() {
+        return table;
     }
 
     @Override
-    public synchronized boolean tryIncrement(Integer expectedCount) {
-        if (expectedCount != null && !hasCount(expectedCount)) {
+    public synchronized boolean tryStoreTable(ChangeTable newTable) {
+        if (!hasCount(newTable.getCount() - 1)) {
             return false;
         }
-        count.addAndGet(isOvertaken ? 2 : 1);
+        table = overtakingScope == null ? newTable : newTable.recordChange(overtakingScope);
         return true;
     }
 
     @Override
     public boolean hasCount(int expectedCount) {
-        return count.get() == expectedCount;
+        return table.getCount() == expectedCount;
     }
 }

@@ -171,9 +171,11 @@ class MaintenanceTest {
     void neverAdoptsReplacedPeerAgain() throws InterruptedException {
         Region node = region.startPairedNodes(1).getFirst();
         node.replacePeer(
-                new RegionIdentity("south", new UUID(3, 4), TestRegion.PEER.linkAddresses(), List.of()), true, null);
+                new RegionIdentity("south", new UUID(3, 4), TestRegion.PEER.linkAddresses(), List.of()),
+                true,
+                () -> null);
 
-        assertThatThrownBy(() -> node.replacePeer(TestRegion.PEER, true, null))
+        assertThatThrownBy(() -> node.replacePeer(TestRegion.PEER, true, () -> null))
                 .hasMessageContaining("never accepts it again");
     }
 

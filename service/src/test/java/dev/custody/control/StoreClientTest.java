@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NoSuchElementException;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.junit.jupiter.api.AutoClose;
@@ -38,40 +39,49 @@ class StoreClientTest {
 
     @Test
     void admitsOneRequestForEachCount() {
-        assertThat(counter.tryIncrement(null)).isTrue();
-        int count = counter.readCount();
+        ChangeTable table = counter.readTable();
+        int count = table.getCount();
 
-        assertThat(counter.tryIncrement(count)).isTrue();
-        assertThat(counter.tryIncrement(count)).isFalse();
+        assertThat(counter.tryStoreTable(table.recordChange(ChangeScope.REGION)))
+                .isTrue();
+        assertThat(counter.tryStoreTable(table.recordChange(ChangeScope.REGION)))
+                .isFalse();
         assertThat(counter.hasCount(count)).isFalse();
         assertThat(counter.hasCount(count + 1)).isTrue();
+        assertThat(counter.readTable().supersedesRequest(ChangeScope.REGION, count))
+                .isTrue();
+        assertThat(counter.readTable().supersedesRequest(ChangeScope.REGION, count + 1))
+                .isFalse();
     }
 
     @Test
     void writesNothingAfterLaterRequestHasBegun() throws Exception {
-        int count = counter.readCount();
+        int count = counter.readTable().getCount();
         assertThat(counter.tryWrite(
-                        count, () -> curator.transactionOp().create().forPath("/node")))
+                        () -> count, () -> curator.transactionOp().create().forPath("/node")))
                 .isTrue();
         assertThat(counter.tryWrite(
-                        count, () -> curator.transactionOp().create().forPath("/node")))
+                        () -> count, () -> curator.transactionOp().create().forPath("/node")))
                 .isFalse();
-        counter.tryIncrement(count);
+        counter.tryStoreTable(counter.readTable().recordChange(ChangeScope.REGION));
 
-        assertThatThrownBy(() -> counter.tryWrite(
-                        count, () -> curator.transactionOp().delete().forPath("/node")))
-                .isInstanceOf(RegionException.class);
+        assertThat(counter.tryWrite(
+                        () -> count, () -> curator.transactionOp().delete().forPath("/node")))
+                .isFalse();
         assertThat(curator.checkExists().forPath("/node")).isNotNull();
     }
 
+    /** The second check of the request throws, as that of a superseded one does. */
     @Test
     void pairsWithNoRegionAfterLaterRequestHasBegun() {
-        int count = counter.readCount();
-        counter.tryIncrement(count);
+        int count = counter.readTable().getCount();
+        counter.tryStoreTable(counter.readTable().recordChange(ChangeScope.REGION));
 
-        assertThatThrownBy(() -> node.pairWith(TestRegion.PEER, true, count)).isInstanceOf(RegionException.class);
+        assertThatThrownBy(() ->
+                        node.pairWith(TestRegion.PEER, true, List.of(count).iterator()::next))
+                .isInstanceOf(NoSuchElementException.class);
         assertThat(node.findPeerIdentity()).isNull();
-        node.pairWith(TestRegion.PEER, true, count + 1);
+        node.pairWith(TestRegion.PEER, true, List.of(count, count + 1).iterator()::next);
         assertThat(node.findPeerIdentity()).isEqualTo(TestRegion.PEER);
     }
 

@@ -95,7 +95,7 @@ final class TestRegion implements Closeable {
         for (int number = 1; number <= nodeCount; number++) {
             startNode("n" + number);
         }
-        nodes.getFirst().pairWith(PEER, true, null);
+        nodes.getFirst().pairWith(PEER, true, () -> null);
         return List.copyOf(nodes);
     }
 

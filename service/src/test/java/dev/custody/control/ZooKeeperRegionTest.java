@@ -47,7 +47,7 @@ class ZooKeeperRegionTest {
         region.startNode("n2");
         assertThatThrownBy(() -> node.createGroups(List.of("orders")).join()).hasMessageContaining("region pair");
 
-        node.pairWith(PEER, true, null);
+        node.pairWith(PEER, true, () -> null);
         assertThatThrownBy(() -> node.createGroups(List.of("orders")).join()).hasMessageContaining("has 2 storage");
 
         region.startNode("n3");
@@ -86,19 +86,19 @@ class ZooKeeperRegionTest {
         RegionIdentity movedPeer =
                 new RegionIdentity("south", PEER.id(), Map.of("south-2", "127.0.0.1:2"), List.of("127.0.0.1:3"));
         assertThatThrownBy(() -> node.pairWith(
-                        new RegionIdentity("north", PEER.id(), PEER.linkAddresses(), List.of()), true, null))
+                        new RegionIdentity("north", PEER.id(), PEER.linkAddresses(), List.of()), true, () -> null))
                 .hasMessageContaining("same name");
         assertThatThrownBy(() -> node.pairWith(
-                        new RegionIdentity("south", PEER.id(), Map.of("a", "no-port"), List.of()), true, null))
+                        new RegionIdentity("south", PEER.id(), Map.of("a", "no-port"), List.of()), true, () -> null))
                 .hasMessageContaining("not HOST:PORT");
         assertThat(node.findRegionPair()).isNull();
 
-        node.pairWith(PEER, true, null);
-        node.pairWith(movedPeer, true, null);
+        node.pairWith(PEER, true, () -> null);
+        node.pairWith(movedPeer, true, () -> null);
 
-        assertThatThrownBy(() -> node.pairWith(PEER, false, null)).hasMessageContaining("issues_odd_epochs=true");
+        assertThatThrownBy(() -> node.pairWith(PEER, false, () -> null)).hasMessageContaining("issues_odd_epochs=true");
         assertThatThrownBy(() -> node.pairWith(
-                        new RegionIdentity("south", new UUID(3, 4), PEER.linkAddresses(), List.of()), true, null))
+                        new RegionIdentity("south", new UUID(3, 4), PEER.linkAddresses(), List.of()), true, () -> null))
                 .hasMessageContaining("already paired");
         Region laterNode = region.startNode("n2");
         assertThat(laterNode.findRegionPair()).isEqualTo(new RegionPair("north", "south", true));

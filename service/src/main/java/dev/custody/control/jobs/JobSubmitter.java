@@ -2,6 +2,7 @@ package dev.custody.control.jobs;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.control.ChangeScope;
 import dev.custody.control.RegionException;
 import dev.custody.model.Reprotection;
 import java.util.ArrayList;
@@ -9,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Submits, retries and cancels jobs on any node. It only writes to the store, where the controller finds the work. */
@@ -18,17 +21,17 @@ public final class JobSubmitter {
     private static final int MAX_APPEND_COUNT = 200;
 
     private final JobStore store;
-    private final Supplier<@Nullable Integer> beginChange;
+    private final Function<ChangeScope, @Nullable Integer> beginChange;
 
     public JobSubmitter(JobStore store) {
-        this(store, () -> null);
+        this(store, _ -> null);
     }
 
     /**
-     * @param beginChange counts the request as a change if it has not been counted, and returns the count on which its
-     *     writes are conditional, or null. A submission calls it only after the slow resolution of its definition
+     * @param beginChange counts the request as a change if it has not been counted, throws if it is superseded, and returns the count on which the
+     *     next write is conditional, or null. A submission calls it only after the slow resolution of its definition
      */
-    public JobSubmitter(JobStore store, Supplier<@Nullable Integer> beginChange) {
+    public JobSubmitter(JobStore store, Function<ChangeScope, @Nullable Integer> beginChange) {
         this.store = store;
         this.beginChange = beginChange;
     }
@@ -138,8 +141,15 @@ public final class JobSubmitter {
 
     private Job createJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
         try {
-            JobDefinition definition = resolveDefinition.get();
-            store.createJob(definition, beginChange.get());
+            JobDefinition definition = resolveOrFenceCopies(requestId, parameters, resolveDefinition);
+            for (int writeCount = 0; writeCount < MAX_APPEND_COUNT; writeCount++) {
+                store.createJob(definition, beginChange.apply(deriveScope(definition)));
+                Job job = findMatchingJob(requestId, parameters);
+                if (job != null) {
+                    return job;
+                }
+            }
+            throw createContentionError(Job.createInitial(definition));
         } catch (RuntimeException exception) {
             // A concurrent submission may have created the job, and its stand-downs may have emptied the selection.
             Job concurrentJob = findMatchingJob(requestId, parameters);
@@ -148,11 +158,26 @@ public final class JobSubmitter {
             }
             return concurrentJob;
         }
-        Job job = findMatchingJob(requestId, parameters);
-        if (job == null) {
-            throw createSupersededError(requestId);
+    }
+
+    /** A submission that fails supersedes its own copies, which could select groups later. */
+    private JobDefinition resolveOrFenceCopies(
+            String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
+        try {
+            return resolveDefinition.get();
+        } catch (RuntimeException exception) {
+            var _ = beginChange.apply(ChangeScope.createForJob(requestId, parameters.action(), Stream.empty()));
+            throw exception;
         }
-        return job;
+    }
+
+    private static ChangeScope deriveScope(JobDefinition definition) {
+        return ChangeScope.createForJob(
+                definition.requestId(),
+                definition.parameters().action(),
+                Stream.concat(
+                        definition.groups().stream().map(JobDefinition.Group::name),
+                        Stream.ofNullable(definition.parameters().target().newGroup())));
     }
 
     private @Nullable Job findMatchingJob(String requestId, JobParameters parameters) {
@@ -167,18 +192,14 @@ public final class JobSubmitter {
     }
 
     private Job appendWhile(Job job, JobEvent event, Predicate<Job> isNeeded) {
-        Integer changeCount = beginChange.get();
         Job current = job;
         for (int appendCount = 0; appendCount < MAX_APPEND_COUNT; appendCount++) {
+            Integer changeCount = beginChange.apply(deriveScope(job.definition()));
             if (!isNeeded.test(current)) {
                 return current;
             }
-            JobStore.AppendResult result = store.appendEvent(current, event, changeCount);
-            if (result == JobStore.AppendResult.APPENDED) {
+            if (store.appendEvent(current, event, changeCount) == JobStore.AppendResult.APPENDED) {
                 return current.applyEvent(event);
-            }
-            if (result == JobStore.AppendResult.FENCED && changeCount != null) {
-                throw createSupersededError(job.getRequestId());
             }
             current = requireNonNull(
                     findMatchingJob(job.getRequestId(), job.definition().parameters()));
@@ -191,14 +212,6 @@ public final class JobSubmitter {
                 RegionException.Kind.UNAVAILABLE,
                 "job \"%s\" changed during each of %d updates; send the request again"
                         .formatted(job.getRequestId(), MAX_APPEND_COUNT),
-                null);
-    }
-
-    private static RegionException createSupersededError(String requestId) {
-        return new RegionException(
-                RegionException.Kind.SUPERSEDED,
-                "another change began in the region before job \"%s\" was written; read the change count again, and repeat the request"
-                        .formatted(requestId),
                 null);
     }
 }

@@ -3,7 +3,7 @@ package dev.custody.control.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.custody.control.RegionException;
+import dev.custody.control.ChangeScope;
 import dev.custody.control.ZooKeeperChangeRequestCounter;
 import dev.custody.control.jobs.JobStore.AppendResult;
 import dev.custody.model.CommandResult;
@@ -14,7 +14,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
@@ -246,14 +248,16 @@ class ZooKeeperJobStoreTest {
         store.createJob(createDefinition("job", 1));
         store.appendEvent(store.findJob("job"), createInterruption(store.claimGeneration()));
         var counter = new ZooKeeperChangeRequestCounter(curator);
-        int count = counter.readCount();
-        counter.tryIncrement(count);
-        JobSubmitter submitter = new JobSubmitter(store, () -> count);
+        int count = counter.readTable().getCount();
+        counter.tryStoreTable(counter.readTable().recordChange(ChangeScope.REGION));
 
         for (String requestId : List.of("job", "large")) {
-            assertThatThrownBy(() -> submitter.submitJob(
-                            requestId, JobSimulation.PARAMETERS, 2, () -> createDefinition(requestId, 40_000)))
-                    .hasFieldOrPropertyWithValue("kind", RegionException.Kind.SUPERSEDED);
+            // The second check of the request throws, as that of a superseded one does.
+            Iterator<Integer> counts = List.of(count).iterator();
+            assertThatThrownBy(() -> new JobSubmitter(store, _ -> counts.next())
+                            .submitJob(
+                                    requestId, JobSimulation.PARAMETERS, 2, () -> createDefinition(requestId, 40_000)))
+                    .isInstanceOf(NoSuchElementException.class);
         }
 
         assertThat(store.listUnfinishedJobs()).isEmpty();

@@ -1,0 +1,57 @@
+package dev.custody.control;
+
+import dev.custody.model.JobAction;
+import dev.custody.model.Names;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a request changes. It is superseded only by a later change that it could undo, so unrelated ones cannot starve it.
+ *
+ * @param kinds those that it is recorded as
+ * @param supersedingKinds those that supersede it, if they share one of its {@code names}
+ * @param names its groups
+ * @param jobId any later request for this job supersedes it too
+ */
+public record ChangeScope(
+        Set<Kind> kinds,
+        Set<Kind> supersedingKinds,
+        List<String> names,
+        @Nullable String jobId) {
+    /** The order is that of the rows of a {@link ChangeTable}. */
+    public enum Kind {
+        CUSTODY,
+        SPEC,
+        OTHER_JOB,
+        REGION,
+        /** The row of job IDs. */
+        SAME_JOB
+    }
+
+    /** Pairing, and the maintenance of nodes and replicas. */
+    public static final ChangeScope REGION =
+            new ChangeScope(Set.of(Kind.REGION), Set.of(Kind.REGION), List.of("region"), null);
+
+    public static ChangeScope createForApply(Collection<String> groupNames) {
+        return new ChangeScope(Set.of(Kind.SPEC), Set.of(Kind.SPEC, Kind.CUSTODY), List.copyOf(groupNames), null);
+    }
+
+    /** For a job's submission, retry, cancellation and priority. */
+    public static ChangeScope createForJob(String requestId, JobAction action, Stream<String> groupNames) {
+        List<String> names = (action == JobAction.START_DRILL
+                        ? groupNames.flatMap(name -> Stream.of(name, Names.formatDrillName(name)))
+                        : groupNames)
+                .toList();
+        Set<Kind> groupKinds = Set.of(Kind.CUSTODY, Kind.SPEC, Kind.OTHER_JOB);
+        return switch (action) {
+            case TAKEOVER, RELEASE, RESYNC, RESEED, FAILOVER ->
+                new ChangeScope(Set.of(Kind.CUSTODY), Set.of(Kind.CUSTODY), names, requestId);
+            case DELETE_GROUP, RESTORE_IN_PLACE, RESTORE_AS_GROUP ->
+                new ChangeScope(Set.of(Kind.CUSTODY), groupKinds, names, requestId);
+            default -> new ChangeScope(Set.of(Kind.OTHER_JOB), groupKinds, names, requestId);
+        };
+    }
+}
