@@ -165,12 +165,13 @@ class EmbeddedMemberTest extends EnsembleFixture {
                 .isZero();
 
         try {
-            disconnectFollowers();
+            assertThat(disconnectFollowers()).isGreaterThanOrEqualTo(2);
             await().atMost(TestEnsemble.TIMEOUT)
                     .during(Duration.ofSeconds(2))
                     .until(() -> ensemble.getMember("a").isServing()
                             && ensemble.getMember("b").isServing());
             createZnode("a", "fourth");
+            assertThat(ensemble.getMember("c").isServing()).isFalse();
         } finally {
             try (var _ = new RandomAccessFile(fifo.toFile(), "rw")) {
                 Files.deleteIfExists(fifo);
@@ -179,15 +180,19 @@ class EmbeddedMemberTest extends EnsembleFixture {
         assertAllMembersHold("first", "second", "third", "fourth");
     }
 
-    private void disconnectFollowers() throws IOException {
+    /** Returns the number of connections that it has closed. */
+    private int disconnectFollowers() throws IOException {
+        int closedCount = 0;
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
             if (thread instanceof LearnerHandler handler
                     && ensemble.getEnsemble().members().stream()
                             .anyMatch(member ->
                                     member.quorumPort() == handler.getSocket().getLocalPort())) {
                 handler.getSocket().close();
+                closedCount++;
             }
         }
+        return closedCount;
     }
 
     private void injectFault(Fault fault, String name) throws IOException {
