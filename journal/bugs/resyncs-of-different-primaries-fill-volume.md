@@ -12,6 +12,12 @@ expects, and a reservation that is not renewed ends after 20 s.
 
 **Rejected.** Deriving followers' reservations from the log alone misses the usual case, one job that starts all its resyncs at once.
 
+**A second round.** An independent, model-run test started 48 resyncs of 12 MiB with 294 MiB available. The 24 accepted ones fitted by their blocks, but four stayed
+`standby_full`. A reservation now includes indexes, and an eighth more, up to 128 MiB, for the log and rewrites (`reservesOverheadOfEarlierResync`).
+
+**Open.** The same tester saw by reading that three requests which reach three members in cyclic order each fit on another pair, so all are accepted
+(`SpaceReservationsTest`, expected to fail). Requiring one fixed member would order them, but every stand-down would wait for that member if it is slow.
+
 **Cost.** One round trip inside the region per stand-down that has data left to receive, or 1 s if both followers are silent. Of simultaneous resyncs that do not all
 fit, more can be refused than necessary; a repeated command then accepts them.
 

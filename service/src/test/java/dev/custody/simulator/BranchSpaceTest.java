@@ -14,6 +14,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -116,6 +117,17 @@ final class BranchSpaceTest {
         assertThat(replies)
                 .filteredOn(reply -> reply.resultNow().result().outcome() == Outcome.DONE)
                 .hasSize(expectedCount);
+    }
+
+    /** The blocks of both deltas would fit, but not the indexes and the log of the first. */
+    @Test
+    void reservesOverheadOfEarlierResync() {
+        splitGroupsOfTwoPrimaries(StorageOptions.SMALL.reservedBytes() + 2 * BRANCH_BYTES + BRANCH_BYTES / 16);
+
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+        CommandResult result = north.runJob(OTHER_NAME, JobAction.RESYNC, false, JobTarget.NONE);
+
+        assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.INSUFFICIENT_SPACE);
     }
 
     private GroupRequest.StandDown createStandDown(String groupName) {

@@ -11,6 +11,11 @@ final class ResyncSpace {
     /** The indexes of scattered blocks take up to this fraction of their size. */
     private static final int INDEX_SPACE_DIVISOR = 128;
 
+    /** The log and the rewrites of a delta briefly take more than its blocks, which matters on a small volume. */
+    private static final int REWRITE_SPACE_DIVISOR = 8;
+
+    private static final long MAX_REWRITE_BYTES = 128 << 20;
+
     private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
 
     private final PrimaryContext context;
@@ -41,7 +46,7 @@ final class ResyncSpace {
         reservations.requestSpace(
                 context.getGroupId(),
                 context.listInSyncMembers(),
-                requiredBytes,
+                addOverhead(requiredBytes),
                 requiredBytes + Math.ceilDiv(requiredBytes, INDEX_SPACE_DIVISOR - 1) - countDiscardableBytes(size),
                 unreservedBytes -> {
                     callback.accept(
@@ -61,12 +66,18 @@ final class ResyncSpace {
                 hasReservation = true;
                 nextRenewalMillis = nowMillis + RENEWAL_INTERVAL_MILLIS;
                 reservations.reserveSpace(
-                        context.getGroupId(), context.listInSyncMembers(), countRemainingBytes(state));
+                        context.getGroupId(), context.listInSyncMembers(), addOverhead(countRemainingBytes(state)));
             }
         } else if (hasReservation && !reservations.hasPendingQuery(context.getGroupId())) {
             hasReservation = false;
             reservations.reserveSpace(context.getGroupId(), context.listInSyncMembers(), 0);
         }
+    }
+
+    private static long addOverhead(long dataBytes) {
+        return dataBytes
+                + dataBytes / INDEX_SPACE_DIVISOR
+                + Math.min(dataBytes / REWRITE_SPACE_DIVISOR, MAX_REWRITE_BYTES);
     }
 
     private static long countRemainingBytes(GroupState state) {

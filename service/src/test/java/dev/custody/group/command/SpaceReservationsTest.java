@@ -1,0 +1,78 @@
+package dev.custody.group.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupMessage.SpaceAnswer;
+import dev.custody.group.rpc.GroupMessage.SpaceReservation;
+import dev.custody.model.NodeId;
+import dev.custody.simulation.InMemoryVolume;
+import dev.custody.simulation.NetworkFabric;
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.storage.StorageOptions;
+import dev.custody.storage.engine.DiskShardStore;
+import dev.custody.transport.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntBinaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Three nodes each start one resync at the same time, and each has space for two. */
+class SpaceReservationsTest {
+    private static final long DELTA_BYTES = 8 << 20;
+    private static final List<NodeId> MEMBERS = List.of(new NodeId("n0", 1), new NodeId("n1", 1), new NodeId("n2", 1));
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final NetworkFabric fabric = new NetworkFabric(scheduler);
+
+    @Test
+    void acceptsTwoRequestsThatArriveInOneOrder() {
+        assertThat(countAcceptedRequests((senderIndex, _) -> senderIndex)).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each request fits on another pair of members, although no pair has space for all",
+            withExceptions = AssertionError.class)
+    void acceptsAtMostTwoRequestsThatArriveInCyclicOrder() {
+        assertThat(countAcceptedRequests((senderIndex, receiverIndex) -> Math.floorMod(senderIndex - receiverIndex, 3)))
+                .isLessThanOrEqualTo(2);
+    }
+
+    /** {@code computeRank} gives the order in which a receiver handles a sender's request. */
+    private long countAcceptedRequests(IntBinaryOperator computeRank) {
+        List<SpaceReservations> nodes =
+                MEMBERS.stream().map(member -> startNode(member, computeRank)).toList();
+        List<Long> grants = new ArrayList<>();
+        for (int index = 0; index < nodes.size(); index++) {
+            nodes.get(index).requestSpace(new UUID(0, index), MEMBERS, DELTA_BYTES, DELTA_BYTES, grants::add);
+        }
+        scheduler.runUntil("all requests are answered", () -> grants.size() == nodes.size(), Duration.ofSeconds(10));
+        return grants.stream().filter(byteCount -> byteCount >= DELTA_BYTES).count();
+    }
+
+    private SpaceReservations startNode(NodeId member, IntBinaryOperator computeRank) {
+        var loop = new SimulatedEventLoop(scheduler);
+        var volume = new InMemoryVolume();
+        volume.setMaxFreeBytes(StorageOptions.SMALL.reservedBytes() + 2 * DELTA_BYTES);
+        Network network = fabric.attachNode(
+                member, loop, MEMBERS.stream().map(NodeId::name).toList());
+        var reservations = new SpaceReservations(
+                loop, network, DiskShardStore.open(loop, volume, StorageOptions.SMALL), new AtomicLong());
+        network.registerHandler(GroupMessage.class, (sender, message) -> {
+            if (message instanceof SpaceReservation request) {
+                int rank = computeRank.applyAsInt(MEMBERS.indexOf(sender), MEMBERS.indexOf(member));
+                loop.schedule(
+                        Duration.ofMillis(100L * rank), () -> reservations.handleReservation(sender.name(), request));
+            } else {
+                reservations.handleAnswer(sender.name(), (SpaceAnswer) message);
+            }
+        });
+        return reservations;
+    }
+}
