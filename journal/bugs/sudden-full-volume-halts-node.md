@@ -11,6 +11,7 @@ halted. Without inodes the volume still showed free space, so the next new file 
 **Rejected.** Retrying only `ENOSPC`: the JDK gives its error as localized text. Converting all inodes into bytes would shrink a volume that was formatted for large files.
 
 **Limit.** A sync, or a write of the embedded ZooKeeper, that meets `ENOSPC` in those 100 ms still halts the node once. Nothing is lost.
+A failed sync must halt it. `IoErrorIT.keepsRunningAfterEnospcInZooKeeperLog` is expected to fail.
 
 **Cost.** A disk that fails its writes halts its node 5 s later. Each data directory has 256 more files.
 
