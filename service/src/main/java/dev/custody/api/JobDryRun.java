@@ -8,6 +8,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
 final class JobDryRun {
     private static final CommandResult NO_ANSWER = new CommandResult(
             Outcome.FAILED, null, "the group's primary did not answer; check `custody node list`", 0, null, null);
+
+    /** A primary may wait 6 s for a handover, and then 15 s for the peer. */
+    private static final Duration EVALUATION_TIMEOUT = Duration.ofSeconds(30);
 
     private final GroupCalls calls;
 
@@ -37,7 +41,7 @@ final class JobDryRun {
                 job::getGroupName,
                 groupIndex -> job.createCommand(
                         groupIndex, requireNonNull(statuses.get(groupIndex)).term(), true),
-                GroupCalls.COMMAND_TIMEOUT);
+                EVALUATION_TIMEOUT);
         List<GroupProgress> groups = new ArrayList<>(job.groups());
         for (int groupIndex : groupIndexes) {
             GroupReply.Command reply = replies.get(groupIndex);

@@ -179,6 +179,9 @@ public final class Shard {
             forwardToPrimary(placement, new GroupMessage.ForwardedAnswer(sender.name(), answer));
         } else if (message instanceof CustodyQuery query) {
             forwardToPrimary(placement, new GroupMessage.ForwardedQuery(sender.name(), query));
+            if (query.mayBelongToTakeover()) {
+                context.linkNetwork().send(sender.name(), new MirrorMessage.QueryReceipt(query.groupId()));
+            }
             PeerRecord peer = query.report().record();
             // A standby too must learn that its peer has been replaced, and the replacement that the name is in use.
             if (placement == null && peer.custody().epoch() > 0) {

@@ -26,7 +26,11 @@ public sealed interface MirrorMessage extends Message {
             @Wire(4) boolean confirmTerm,
             @Wire(5) PeerReport report,
             @Wire(6) @Nullable UUID countedForkId)
-            implements MirrorMessage {}
+            implements MirrorMessage {
+        public boolean mayBelongToTakeover() {
+            return confirmTerm && report.record().custody().isStandby();
+        }
+    }
 
     /**
      * {@code queryId} is 0 when the report answers a chunk, as the acknowledgement of a complete delta does, or precedes an
@@ -37,6 +41,10 @@ public sealed interface MirrorMessage extends Message {
             @Wire(1) UUID groupId,
             @Wire(2) long queryId,
             @Wire(3) PeerReport report) implements MirrorMessage {}
+
+    /** A takeover's query has arrived, and its answer may be late. It is no contact. */
+    @Wire(160)
+    record QueryReceipt(@Wire(1) UUID groupId) implements MirrorMessage {}
 
     /**
      * The changed blocks in {@code [startAddress, endAddress)}. An empty range is a probe, which travels behind the

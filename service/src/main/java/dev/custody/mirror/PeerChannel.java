@@ -49,7 +49,7 @@ public final class PeerChannel {
     private boolean inContact;
     private long lastContactMillis;
     private long lastReportMillis;
-    private long lastSilentReplicaMillis = Long.MIN_VALUE;
+    private long lastSignOfDelayMillis = Long.MIN_VALUE;
 
     /** The routine query that awaits its answer, or 0. */
     private long pendingQueryId;
@@ -138,12 +138,16 @@ public final class PeerChannel {
         return lastContactMillis > timeMillis;
     }
 
-    /** Returns whether a replica of the peer was silent at this call, or at an earlier one since {@code timeMillis}. */
-    public boolean hasReplicaBeenSilentSince(long timeMillis) {
+    public void recordQueryReceipt() {
+        lastSignOfDelayMillis = loop.getMonotonicMillis();
+    }
+
+    /** Returns whether, since {@code timeMillis}, a receipt has arrived or a call has found a replica of the peer silent. */
+    public boolean hasSignOfDelaySince(long timeMillis) {
         if (!peerReplicaNodes.stream().allMatch(link::isHeardRecently)) {
-            lastSilentReplicaMillis = loop.getMonotonicMillis();
+            lastSignOfDelayMillis = loop.getMonotonicMillis();
         }
-        return lastSilentReplicaMillis >= timeMillis;
+        return lastSignOfDelayMillis >= timeMillis;
     }
 
     /** Calls back with a report that the peer made after this call and under a confirmed term, or null on timeout. */

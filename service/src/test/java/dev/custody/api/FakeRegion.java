@@ -34,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
@@ -67,6 +68,7 @@ final class FakeRegion implements Region, GroupClient {
     private final Map<UUID, Group> groups = new ConcurrentHashMap<>();
     final List<GroupRequest<?>> changes = new CopyOnWriteArrayList<>();
     volatile RegionPair pair = new RegionPair("north", "south", true);
+    volatile Duration standDownDelay = Duration.ZERO;
     RegionIdentity peerIdentity;
     volatile Integer pairingChangeCount;
 
@@ -78,6 +80,11 @@ final class FakeRegion implements Region, GroupClient {
     @SuppressWarnings("unchecked")
     public <R extends GroupReply> CompletableFuture<R> call(UUID groupId, GroupRequest<R> request, Duration timeout) {
         Group group = groups.get(groupId);
+        if (request instanceof GroupRequest.StandDown && standDownDelay.isPositive()) {
+            return CompletableFuture.supplyAsync(
+                    () -> (R) answerRequest(group, request),
+                    CompletableFuture.delayedExecutor(standDownDelay.toMillis(), TimeUnit.MILLISECONDS));
+        }
         return group.available
                 ? CompletableFuture.completedFuture((R) answerRequest(group, request))
                 : new CompletableFuture<>();

@@ -12,6 +12,7 @@ import dev.custody.api.model.JobView;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobEvent;
+import dev.custody.group.peer.PeerSilence;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
@@ -20,6 +21,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Reprotection;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -174,6 +176,15 @@ class JobRoutesTest {
                 .extracting(JobView.Result::outcome, JobView.Result::reason)
                 .containsExactly(tuple(Outcome.DONE, null), tuple(Outcome.REFUSED, RefusalReason.NO_NEWER_CUSTODY));
         assertThat(api.get("/v1/jobs", JobList.class).jobs()).isEmpty();
+    }
+
+    @Test
+    void dryRunOutlastsAPrimarysWaitForThePeer() {
+        api.region.standDownDelay = Duration.ofMillis(PeerSilence.MAX_FAILOVER_MILLIS);
+
+        JobView job = api.post("/v1/jobs", RESYNC.formatted("{'all': true}, 'dry_run': true"), JobView.class);
+
+        assertThat(job.results()).extracting(JobView.Result::outcome).containsExactly(Outcome.DONE, Outcome.REFUSED);
     }
 
     @Test

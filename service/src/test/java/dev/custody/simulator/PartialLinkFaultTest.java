@@ -13,6 +13,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.replication.ReplicationMessage;
+import dev.custody.simulation.NetworkFabric;
 import dev.custody.transport.Message;
 import java.time.Duration;
 import java.util.List;
@@ -165,6 +166,20 @@ final class PartialLinkFaultTest {
     @Test
     void refusesUnforcedTakeoverDuringAFailoverOfThePeer() {
         pair.findPrimary(pair.north).getProcess().loop().pause();
+
+        assertThat(pair.south
+                        .runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.PEER_ACTIVE);
+    }
+
+    @Test
+    void refusesUnforcedTakeoverWhileThePeerReplacesAPrimaryThatKeepsItsLink() {
+        // No member can become the primary for 5 s, as during an election of ZooKeeper's leader.
+        NetworkFabric network = pair.north.region().getNetwork();
+        network.partitionNodes(northNodes, northNodes);
+        pair.scheduler.schedule(Duration.ofSeconds(7), network::healPartitions);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
 
         assertThat(pair.south
                         .runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE)

@@ -191,6 +191,22 @@ final class StrictPolicyTest {
     }
 
     @Test
+    void defaultPolicyKeepsWritingWhileARestoredGroupIsSeeded() {
+        applyPolicy(RpoPolicy.ENFORCE);
+        pair.awaitMirrored();
+        String backupId = pair.south
+                .runJob(GROUP_NAME, JobAction.RESEED, false, JobTarget.NONE)
+                .backupId();
+        pair.awaitMirrored();
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        BackupFixture.completeJob(pair.south, JobAction.RESTORE_AS_GROUP, new JobTarget(backupId, "copy", false));
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+
+        assertThat(pair.south.awaitStatus("copy").protection()).isEqualTo(Protection.SEEDING);
+        assertThat(pair.south.awaitStatus("copy").writeRestriction()).isEqualTo(WriteRestriction.NONE);
+    }
+
+    @Test
     void defaultPolicyHoldsWritesOfANewGroupBeforeItsFirstDelta() {
         pair.link.setDropFilter(DeltaChunk.class::isInstance);
         pair.north.region().placeGroup("new");

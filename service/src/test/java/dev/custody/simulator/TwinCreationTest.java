@@ -13,13 +13,21 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both regions create one name during a cut, so their fork is the initial snapshot. */
+@ParameterizedClass
+@ValueSource(ints = {0, 5})
 final class TwinCreationTest {
     private static final String GROUP_NAME = "twin";
 
     private final PairFixture pair = new PairFixture();
     private final Map<Site, byte[]> imagesBySite = new HashMap<>();
+
+    @Parameter
+    int writeCount;
 
     @BeforeEach
     void standDownAndTakeOverBeforeTheDeltaArrives() {
@@ -28,7 +36,7 @@ final class TwinCreationTest {
             site.region().placeGroup(GROUP_NAME);
             site.awaitReply(
                     GROUP_NAME, new GroupRequest.ApplySpec(Deployment.createSpec(GROUP_NAME, 60_000, false), false));
-            new ModelDisk(site, GROUP_NAME, null, new byte[GroupOracle.DISK_BYTES]).writeRandomRanges(5);
+            new ModelDisk(site, GROUP_NAME, null, new byte[GroupOracle.DISK_BYTES]).writeRandomRanges(writeCount);
             imagesBySite.put(site, site.readImage(GROUP_NAME, null));
         }
         pair.link.setDropFilter(DeltaChunk.class::isInstance);

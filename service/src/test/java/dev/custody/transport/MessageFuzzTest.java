@@ -119,6 +119,7 @@ final class MessageFuzzTest {
                 NodeMessages.TYPES,
                 List.of(
                         new MirrorMessage.PlainChunkRequest(id, id, 1),
+                        new MirrorMessage.QueryReceipt(id),
                         new GroupMessage.Call(
                                 id,
                                 1,

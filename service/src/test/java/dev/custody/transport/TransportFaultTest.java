@@ -241,12 +241,7 @@ final class TransportFaultTest {
         await().atMost(Ticks.DURATION.multipliedBy(Ticks.BULK_TIMEOUT))
                 .pollDelay(Duration.ZERO)
                 .pollInterval(Duration.ofMillis(1))
-                .until(() -> {
-                    try (var peer = new RawPeer(listener.accept())) {
-                        byte[] handshake = peer.readFrame();
-                        return handshake != null && handshake.length > JUMBO_FRAME_BYTES;
-                    }
-                });
+                .until(() -> acceptsLargeHandshake(listener));
         assertThat(regionNode.<Boolean>queryNetwork(network -> network.isConnected("raw")))
                 .isFalse();
     }
@@ -272,11 +267,21 @@ final class TransportFaultTest {
         assertThat(node.<Boolean>queryNetwork(network -> network.isConnected("raw")))
                 .isTrue();
         await().until(() -> node.queryNetwork(network -> network.isBulkPathStalled("raw")));
+        await().pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> acceptsLargeHandshake(listener));
         RawPeer replacement = establishDial(listener, true);
         assertThat(node.<Boolean>queryNetwork(network -> network.isBulkPathStalled("raw")))
                 .isFalse();
         node.sendMessage("raw", new Payload(2, true, new byte[100]));
         assertThat(readMessageBody(replacement)).isNotEmpty();
+    }
+
+    private static boolean acceptsLargeHandshake(ServerSocket listener) throws IOException {
+        try (var peer = new RawPeer(listener.accept())) {
+            byte[] handshake = peer.readFrame();
+            return handshake != null && handshake.length > JUMBO_FRAME_BYTES;
+        }
     }
 
     private void startHeartbeats(RawPeer peer) {

@@ -129,6 +129,7 @@ public final class GroupMirror {
                 linkHandover.recordDirectAnswer();
                 handleAnswer(peerNode, answer);
             }
+            case MirrorMessage.QueryReceipt _ -> channel.recordQueryReceipt();
             case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
             case ChunkFeedback feedback -> {
                 sender.handleFeedback(feedback);
@@ -262,7 +263,7 @@ public final class GroupMirror {
 
     /**
      * Calls back with any answer that the peer gives from now on, or with null. It waits through a failover only if one of the
-     * peer's replicas is silent, because a takeover must be quick.
+     * peer's replicas is silent or a node there confirms the query's arrival, because a takeover must be quick.
      */
     public void probePeer(Consumer<@Nullable PeerReport> callback) {
         linkHandover.runUnlessHandedOver(() -> {
@@ -270,9 +271,7 @@ public final class GroupMirror {
             // A peer whose commits are slow answers only routine queries.
             channel.verifyContact();
             channel.readFreshReport(
-                    () -> channel.hasReplicaBeenSilentSince(probeMillis) && mayLinkBeUp()
-                            ? FAILOVER_TIMEOUT
-                            : PROBE_TIMEOUT,
+                    () -> channel.hasSignOfDelaySince(probeMillis) && mayLinkBeUp() ? FAILOVER_TIMEOUT : PROBE_TIMEOUT,
                     null,
                     report -> callback.accept(
                             report == null && channel.hasContactAfter(probeMillis) ? findAnsweredReport() : report));

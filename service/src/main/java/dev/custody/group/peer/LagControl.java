@@ -169,6 +169,7 @@ public final class LagControl {
         GroupState state = context.getCommitted();
         return mirror.computeMirrorState() == Protection.SEEDING
                 && state.getChain().getOldest().snapshot().isInitial()
+                && state.wasCreatedEmpty()
                 && !state.getCustody().splitBrainRisk();
     }
 

@@ -4,6 +4,7 @@ import dev.custody.group.delta.DeltaSender;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.mirror.MirrorMessage.CustodyAnswer;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
+import dev.custody.mirror.MirrorMessage.QueryReceipt;
 import dev.custody.mirror.PeerReport;
 import dev.custody.transport.Network;
 import java.util.function.Supplier;
@@ -14,12 +15,17 @@ final class QueryResponder {
     /** A group that cannot commit answers nothing. The peer resends a query that is dropped above this limit. */
     private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
 
+    /** An earlier copy of a query accompanies another query, and does not show that the answer is late. */
+    private static final long MIN_RECEIPT_DELAY_MILLIS = 400;
+
     private final PrimaryContext context;
     private final Network link;
     private final DeltaSender sender;
     private final Supplier<PeerReport> buildReport;
     private int unansweredQueryCount;
     private long lastRoutineQueryId;
+    private long lastFreshQueryId;
+    private long lastFreshQueryMillis;
     private boolean isInterimAnswerPending;
 
     QueryResponder(PrimaryContext context, Network link, DeltaSender sender, Supplier<PeerReport> buildReport) {
@@ -33,6 +39,12 @@ final class QueryResponder {
         boolean isRepeated = query.queryId() == lastRoutineQueryId;
         if (!query.confirmTerm()) {
             lastRoutineQueryId = query.queryId();
+        } else if (query.queryId() != lastFreshQueryId) {
+            lastFreshQueryId = query.queryId();
+            lastFreshQueryMillis = context.getLoop().getMonotonicMillis();
+        } else if (query.mayBelongToTakeover()
+                && context.getLoop().getMonotonicMillis() - lastFreshQueryMillis >= MIN_RECEIPT_DELAY_MILLIS) {
+            link.send(peerNode, new QueryReceipt(query.groupId()));
         }
         if (isRepeated && unansweredQueryCount > 0) {
             sendInterimAnswer(peerNode);

@@ -182,6 +182,12 @@ public final class GroupState {
         return custody.atFork() && chain.getLayout() == null ? resync.findLatestBackup(backups) : null;
     }
 
+    /** Returns whether the current epoch began with a creation from a spec, and not from a backup. */
+    public boolean wasCreatedEmpty() {
+        return !creations.isEmpty()
+                && creations.getLast().epoch() == custody.current().epoch();
+    }
+
     public boolean isDeleted() {
         Layout layout = chain.getLayout();
         return layout != null && layout.spec().describesDeletedGroup();
