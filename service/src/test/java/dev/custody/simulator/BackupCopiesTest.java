@@ -12,6 +12,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.CopyProgress;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.PeerReport;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
@@ -19,7 +20,9 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.transport.Message;
+import dev.custody.transport.Message;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,47 @@ final class BackupCopiesTest {
         boolean isStored = findLabel(fixture.south, fixture.backupId) != null;
         assertThat(findLabel(fixture.north, fixture.backupId) != null).isEqualTo(isStored);
         assertThat(hold.outcome()).isEqualTo(isStored ? Outcome.DONE : Outcome.REFUSED);
+    }
+
+    @Test
+    void delayedReportDoesNotHideDeletionFromHold() {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.scheduler.runFor(Duration.ofMinutes(1));
+        var hasExchangedReports = new AtomicBoolean();
+        fixture.pair.link.setLateDuplicates(
+                message -> {
+                    hasExchangedReports.compareAndSet(false, message instanceof MirrorMessage.CustodyAnswer);
+                    return message instanceof MirrorMessage && !reportsDeletion(message);
+                },
+                Duration.ofSeconds(1));
+        while (!hasExchangedReports.get()) {
+            fixture.pair.scheduler.runFor(Duration.ofMillis(10));
+        }
+        // Only the deletion's own query tells south of it.
+        fixture.pair.link.setDropFilter(message -> reportsDeletion(message)
+                && !(message instanceof MirrorMessage.CustodyQuery query && query.confirmTerm()));
+
+        startJob(fixture.north, JobAction.DELETE_BACKUP, JobTarget.ALL_COPIES.withBackup(fixture.backupId));
+        fixture.pair.scheduler.runFor(Duration.ofMillis(1500));
+        CommandResult hold =
+                awaitResult(fixture.south, startJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup()));
+
+        assertThat(findLabel(fixture.north, fixture.backupId)).isNull();
+        assertThat(hold.outcome()).isEqualTo(Outcome.REFUSED);
+
+        fixture.pair.link.setDropFilter(_ -> false);
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(35));
+        completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
+    }
+
+    private static boolean reportsDeletion(Message message) {
+        PeerReport report = switch (message) {
+            case MirrorMessage.CustodyQuery query -> query.report();
+            case MirrorMessage.CustodyAnswer answer -> answer.report();
+            default -> null;
+        };
+        return report != null && !report.branch().resolveUsage().deletingIds().isEmpty();
     }
 
     @Test

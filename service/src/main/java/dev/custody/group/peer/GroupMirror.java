@@ -448,20 +448,34 @@ public final class GroupMirror {
         if (answeredReport != null && answeredReport.protection() != report.protection()) {
             channel.verifyContact();
         }
+        verifyEndOfPeerDeletions();
     }
 
     private void handleAnswer(String peerNode, CustodyAnswer answer) {
         PeerReport report = answer.report();
         boolean isRolledBack = channel.provesRollback(answer);
-        if (isDelayed(report) && !isRolledBack) {
+        boolean isCurrent = !isDelayed(report) || isRolledBack;
+        if (!isCurrent) {
             channel.verifyContact();
         } else {
             answeredReport = report;
             channel.recordContact(peerNode, report.replicaNodes());
             observeReport(report, isRolledBack);
         }
-        channel.measureQueryAgeMillis(answer).ifPresent(ageMillis -> completeness.recordAnswer(report, ageMillis));
+        channel.measureQueryAgeMillis(answer).ifPresent(ageMillis -> {
+            completeness.recordAnswer(report, ageMillis);
+            if (isCurrent) {
+                context.getPeerDeletions().removeEndedDeletions(context.getLoop().getMonotonicMillis() - ageMillis);
+            }
+        });
         channel.handleAnswer(answer);
+        verifyEndOfPeerDeletions();
+    }
+
+    private void verifyEndOfPeerDeletions() {
+        if (context.getPeerDeletions().hasDeletionOutside(context.getPeerBackupUsage().deletingIds())) {
+            channel.verifyContact();
+        }
     }
 
     /** An older report is a delayed one, unless the peer was restored from old media or replaced. */

@@ -238,7 +238,7 @@ public record ChangeRules(PrimaryContext context) {
 
     /** The peer may already have deleted its copy, in the belief that nothing protects this one. */
     public @Nullable Refusal checkBackupNotBeingDeleted(String backupId) {
-        return context.getPeerBackupUsage().deletingIds().contains(backupId)
+        return context.getPeerDeletions().containsBackup(backupId)
                 ? refuse(
                         RefusalReason.UNKNOWN_BACKUP,
                         "backup " + backupId + " is being deleted in both regions. Next: custody backup list {group}")

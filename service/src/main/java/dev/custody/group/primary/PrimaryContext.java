@@ -50,6 +50,7 @@ public final class PrimaryContext {
 
     private final List<String> pendingDeletionIds = new ArrayList<>();
     private final List<String> allCopiesDeletionIds = new ArrayList<>();
+    private final PeerDeletions peerDeletions = new PeerDeletions();
     private BackupUsage peerBackupUsage = BackupUsage.NONE;
     private boolean stopped;
     private boolean isRepairExpected;
@@ -148,6 +149,11 @@ public final class PrimaryContext {
 
     public void setPeerBackupUsage(BackupUsage usage) {
         peerBackupUsage = usage;
+        peerDeletions.recordReport(usage.deletingIds(), getLoop().getMonotonicMillis());
+    }
+
+    public PeerDeletions getPeerDeletions() {
+        return peerDeletions;
     }
 
     StateBudget getStateBudget() {
