@@ -9,5 +9,9 @@
 - **Rejected.** Reusing the slow step's result in the repeat leaves the round trip in the window. A second count for applies still lets small ones starve a large one.
 - **Cost.** Each change reads and writes 5 KiB by compare-and-set. A constant stream of related changes to the same groups, or to one in the same bucket, can still
   delay a request until the command times out, having changed nothing.
+- **Regression.** An independent, model-run test showed that an apply then no longer superseded a resync or a release, which undid it. Any change of its groups now
+  supersedes every job but a takeover (`laterApplySupersedesJobThatGivesUpCustody`).
+- **Open.** The same test starved an apply of 300 groups with 45 to 100 changes a second, because its names occupy most buckets (`applyOfOtherGroupDoesNotSupersedeLargeApply`,
+  expected to fail). A large job is exposed likewise. Not tried: a bounded list of the latest changes with exact names.
 - **Tests.** `ChangeRequestsTest.isSupersededOnlyByRelatedChange`, `storesTakeoverThatUnrelatedChangeOvertakes`, `appliesFileThatUnrelatedChangeOvertakes` and
   `failedSubmissionSupersedesItsCopy`.

@@ -47,9 +47,8 @@ public record ChangeScope(
                 .toList();
         Set<Kind> groupKinds = Set.of(Kind.CUSTODY, Kind.SPEC, Kind.OTHER_JOB);
         return switch (action) {
-            case TAKEOVER, RELEASE, RESYNC, RESEED, FAILOVER ->
-                new ChangeScope(Set.of(Kind.CUSTODY), Set.of(Kind.CUSTODY), names, requestId);
-            case DELETE_GROUP, RESTORE_IN_PLACE, RESTORE_AS_GROUP ->
+            case TAKEOVER -> new ChangeScope(Set.of(Kind.CUSTODY), Set.of(Kind.CUSTODY), names, requestId);
+            case RELEASE, RESYNC, RESEED, FAILOVER, DELETE_GROUP, RESTORE_IN_PLACE, RESTORE_AS_GROUP ->
                 new ChangeScope(Set.of(Kind.CUSTODY), groupKinds, names, requestId);
             default -> new ChangeScope(Set.of(Kind.OTHER_JOB), groupKinds, names, requestId);
         };

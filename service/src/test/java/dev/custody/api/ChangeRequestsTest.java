@@ -9,6 +9,7 @@ import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.RegionView;
 import dev.custody.control.ChangeScope;
+import dev.custody.control.ChangeTable;
 import dev.custody.control.jobs.Job;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.JobAction;
@@ -17,6 +18,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds for every route that changes something: its dry runs, and its place among other changes. */
 class ChangeRequestsTest {
@@ -87,6 +90,32 @@ class ChangeRequestsTest {
 
         assertThat(statusCode).isEqualTo(isSuperseded ? 409 : 200);
         assertThat(api.jobStore.findJob("r2") == null).isEqualTo(isSuperseded);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"release", "resync", "reseed", "failover"})
+    void laterApplySupersedesJobThatGivesUpCustody(String action) {
+        setCurrentCount();
+        api.changeCounter.overtakingScope = ChangeScope.createForApply(List.of("a"));
+
+        api.expectError(
+                "POST",
+                "/v1/jobs",
+                "{'request_id': 'r2', 'action': '%s', 'groups': {'names': ['a']}}".formatted(action),
+                ApiError.Code.SUPERSEDED);
+
+        assertThat(api.jobStore.findJob("r2")).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the names of a large request occupy most buckets", withExceptions = AssertionError.class)
+    void applyOfOtherGroupDoesNotSupersedeLargeApply() {
+        List<String> groupNames =
+                IntStream.range(0, 4_000).mapToObj(index -> "group-" + index).toList();
+        ChangeTable table = new ChangeTable(0, new byte[0]).recordChange(ChangeScope.createForApply(List.of("other")));
+
+        assertThat(table.supersedesRequest(ChangeScope.createForApply(groupNames), 0))
+                .isFalse();
     }
 
     @Test
