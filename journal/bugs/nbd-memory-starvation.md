@@ -18,3 +18,5 @@
   `HeldGroupsTest.servesAHealthyGroupBesideFiftyThatStallAfterTheirAdmission` is expected to fail.
 - **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`;
   `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.
+- **Open.** An independent, model-run test blocked a healthy group with 48 strict groups of 16 busy disks each, at a 5 s RPO: an admission does not expire while its request waits for memory.
+  `HeldGroupsTest`'s expected failure covers it. Not tried: asking again after about 1 s.

@@ -465,7 +465,8 @@ public final class GroupMirror {
         channel.measureQueryAgeMillis(answer).ifPresent(ageMillis -> {
             completeness.recordAnswer(report, ageMillis);
             if (isCurrent) {
-                context.getPeerDeletions().removeEndedDeletions(context.getLoop().getMonotonicMillis() - ageMillis);
+                context.getPeerDeletions()
+                        .removeEndedDeletions(context.getLoop().getMonotonicMillis() - ageMillis);
             }
         });
         channel.handleAnswer(answer);
@@ -473,7 +474,8 @@ public final class GroupMirror {
     }
 
     private void verifyEndOfPeerDeletions() {
-        if (context.getPeerDeletions().hasDeletionOutside(context.getPeerBackupUsage().deletingIds())) {
+        if (context.getPeerDeletions()
+                .hasDeletionOutside(context.getPeerBackupUsage().deletingIds())) {
             channel.verifyContact();
         }
     }
