@@ -12,6 +12,6 @@
 - **Regression.** An independent, model-run test showed that an apply then no longer superseded a resync or a release, which undid it. Any change of its groups now
   supersedes every job but a takeover (`laterApplySupersedesJobThatGivesUpCustody`).
 - **Open.** The same test starved an apply of 300 groups with 45 to 100 changes a second, because its names occupy most buckets (`applyOfOtherGroupDoesNotSupersedeLargeApply`,
-  expected to fail). A large job is exposed likewise. Not tried: a bounded list of the latest changes with exact names.
+  expected to fail). By reading, a large job and its cancellation are exposed likewise. Not tried: a bounded list of the latest changes with exact names.
 - **Tests.** `ChangeRequestsTest.isSupersededOnlyByRelatedChange`, `storesTakeoverThatUnrelatedChangeOvertakes`, `appliesFileThatUnrelatedChangeOvertakes` and
   `failedSubmissionSupersedesItsCopy`.

@@ -48,7 +48,7 @@ final class ApiFixture implements AutoCloseable {
             new ApiServer.Settings(
                     "north-1", "127.0.0.1", 0, new AccessTokens(() -> TOKENS), null, REQUEST_MEMORY_BYTES),
             region,
-            /* maintenance= */ null,
+            new CheckOnlyMaintenance(() -> null),
             region,
             _ -> CompletableFuture.completedFuture(this.attachments),
             jobStore,

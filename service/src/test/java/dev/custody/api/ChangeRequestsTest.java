@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -139,17 +140,32 @@ class ChangeRequestsTest {
     }
 
     @Test
-    void refusesApplyAndPairingWithOutdatedCount() {
+    void refusesEveryChangeWithOutdatedCount() {
+        Map<String, String> bodiesByPath = Map.of(
+                "/v1/groups/apply",
+                "{'groups': [%s]}".formatted(ApiFixture.formatGroup("a", "north", "2GiB")),
+                "/v1/groups/recover",
+                "{'groups': ['a'], 'lost_nodes': ['r1']}",
+                "/v1/jobs",
+                RESYNC.replace("r1", "r2"),
+                "/v1/jobs/r1/priority",
+                "{'priority': 1}",
+                "/v1/region/pair",
+                PAIRING);
         setCurrentCount();
         api.createGroups("a");
         api.post("/v1/region/pair", PAIRING, RegionView.class);
 
+        listChangePaths().stream()
+                .filter(path -> !path.equals("/v1/region/recover"))
+                .forEach(path ->
+                        api.expectError("POST", path, bodiesByPath.getOrDefault(path, "{}"), ApiError.Code.SUPERSEDED));
         api.expectError(
                 "POST",
-                "/v1/groups/apply",
-                "{'groups': [%s]}".formatted(ApiFixture.formatGroup("a", "north", "2GiB")),
+                "/v1/region/pair",
+                PAIRING.replace("{'name'", "{'replace': true, 'name'"),
                 ApiError.Code.SUPERSEDED);
-        api.expectError("POST", "/v1/region/pair", PAIRING, ApiError.Code.SUPERSEDED);
+        assertThat(api.jobStore.getJob("r1").isFinished()).isFalse();
     }
 
     @ParameterizedTest

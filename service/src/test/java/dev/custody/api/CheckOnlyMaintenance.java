@@ -1,0 +1,50 @@
+package dev.custody.api;
+
+import dev.custody.control.Maintenance;
+import dev.custody.model.Placement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Runs the check of the change that it was restricted to, and supports nothing beyond that. */
+record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenance {
+    @Override
+    public Maintenance restrictToChange(Supplier<Integer> newCheckChange) {
+        return new CheckOnlyMaintenance(newCheckChange);
+    }
+
+    @Override
+    public NodeChange setDraining(String nodeName, boolean draining, boolean dryRun) {
+        throw runCheck();
+    }
+
+    @Override
+    public NodeChange removeNode(String nodeName, boolean force, boolean dryRun) {
+        throw runCheck();
+    }
+
+    @Override
+    public List<String> listEmptiedMembers(List<Placement> placements) {
+        return List.of();
+    }
+
+    @Override
+    public List<GroupRecoveryResult> recoverGroups(
+            List<String> groupNames,
+            Set<String> lostNodes,
+            boolean acceptDataLoss,
+            Map<String, String> confirmedRisks,
+            boolean dryRun) {
+        throw runCheck();
+    }
+
+    @Override
+    public RegionRecoveryResult recoverRegion(List<String> lostMembers, boolean dryRun) {
+        throw runCheck();
+    }
+
+    private RuntimeException runCheck() {
+        return new UnsupportedOperationException("the check passed with changeCount=" + checkChange.get());
+    }
+}
