@@ -5,7 +5,5 @@
 - **Fix.** It checks again after the answer and after the backup's copy, and requires the same region and epoch, which the job carries too. The region
   refuses the restore if it learns of a takeover before it logs it. A first version checked once more, and compared only the region.
   A second one skipped the checks for a repeated request ID, which another such test found; a retry now has them too.
-- **Limit.** During a cut, a region cannot learn of a takeover while its servers stop. Both sides keep their data. The command checks after the job, warns and exits with 1.
-  The restore must issue a new epoch, and refusing it whenever the peer is silent would prevent a recovery after a region's loss. This stays open:
-  `BackupRetentionTest.staysBelowPeerThatTakesOverDuringCutWhileServersStop` is expected to fail.
+- **Limit.** These checks miss a takeover during a cut, while the servers stop: see [restore-passes-takeover-during-cut.md](restore-passes-takeover-during-cut.md).
 - **Tests.** `BackupChangeCommandsTest.restoresNothing*`, `checksOtherRegionAgainBeforeRetry` and `reportsTakeoverThatOverlapsItsJob`, `BackupRetentionTest.refusesRestoreThatPeerTakesOverWhileServersStop`.

@@ -70,6 +70,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         all_copies: 'backups' in proposal && proposal.action !== 'copy_backup',
         restore_request_id: null,
         backup_in_peer: false,
+        allow_unreachable_peer: false,
       },
       ...(proposal.action === 'restore_in_place' &&
         !dryRun && { confirmed_groups: { [names[0]]: checkedEpoch.current } }),

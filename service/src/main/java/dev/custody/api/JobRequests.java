@@ -169,6 +169,10 @@ final class JobRequests {
             throw ApiException.createInvalidRequest(
                     "target.backup_in_peer applies only to a dry run of action restore_in_place");
         }
+        if (target.allowUnreachablePeer() && action != JobAction.RESTORE_IN_PLACE) {
+            throw ApiException.createInvalidRequest(
+                    "target.allow_unreachable_peer applies only to action restore_in_place");
+        }
         if (target.purge() && action != JobAction.DELETE_GROUP) {
             throw ApiException.createInvalidRequest("target.purge applies only to action delete_group");
         }

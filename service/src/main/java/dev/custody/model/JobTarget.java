@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     deletion, and a hold or unhold also reaches a copy that the peer's job has missed
  * @param restoreRequestId the restore in place, in the peer region, for which a backup is copied
  * @param backupInPeer whether the dry run of a restore in place assumes that the backup is first copied from the peer
+ * @param allowUnreachablePeer whether a restore in place proceeds if the peer does not answer at its start
  */
 public record JobTarget(
         @Wire(1) @Stored("backupId") @Nullable String backupId,
@@ -23,11 +24,12 @@ public record JobTarget(
         @Wire(5) @Stored("purge") boolean purge,
         @Wire(6) @Stored("allCopies") boolean allCopies,
         @Wire(7) @Stored("restoreRequestId") @Nullable String restoreRequestId,
-        @Wire(8) @Stored("backupInPeer") boolean backupInPeer) {
+        @Wire(8) @Stored("backupInPeer") boolean backupInPeer,
+        @Wire(9) @Stored("allowUnreachablePeer") boolean allowUnreachablePeer) {
     public static final JobTarget NONE = new JobTarget(null, null, false);
     public static final JobTarget PURGE = new JobTarget(null, null, false, false, true);
 
-    public static final JobTarget ALL_COPIES = new JobTarget(null, null, false, false, false, true, null, false);
+    public static final JobTarget ALL_COPIES = new JobTarget(null, null, false, false, false, true, null, false, false);
 
     public JobTarget(
             @Nullable String backupId,
@@ -35,7 +37,7 @@ public record JobTarget(
             boolean startServers,
             boolean requirePeerCopy,
             boolean purge) {
-        this(backupId, newGroup, startServers, requirePeerCopy, purge, false, null, false);
+        this(backupId, newGroup, startServers, requirePeerCopy, purge, false, null, false, false);
     }
 
     public JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
@@ -44,15 +46,20 @@ public record JobTarget(
 
     public JobTarget withBackup(String newBackupId) {
         return new JobTarget(
-                newBackupId, newGroup, startServers, requirePeerCopy, purge, allCopies, restoreRequestId, backupInPeer);
+                newBackupId, newGroup, startServers, requirePeerCopy, purge, allCopies, restoreRequestId, backupInPeer, allowUnreachablePeer);
+    }
+
+    public JobTarget withUnreachablePeerAllowed(boolean allowed) {
+        return new JobTarget(
+                backupId, newGroup, startServers, requirePeerCopy, purge, allCopies, restoreRequestId, backupInPeer, allowed);
     }
 
     public static JobTarget selectBackupForRestore(String backupId, String restoreRequestId) {
-        return new JobTarget(backupId, null, false, false, false, false, restoreRequestId, false);
+        return new JobTarget(backupId, null, false, false, false, false, restoreRequestId, false, false);
     }
 
     public static JobTarget selectBackupInPeer(String backupId) {
-        return new JobTarget(backupId, null, false, false, false, false, null, true);
+        return new JobTarget(backupId, null, false, false, false, false, null, true, false);
     }
 
     public static JobTarget selectBackup(String backupId) {

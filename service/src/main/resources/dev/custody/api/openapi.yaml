@@ -648,6 +648,9 @@ components:
         backup_in_peer:
           description: For a dry run of restore_in_place, whether to assume that the backup is first copied from the peer
           type: boolean
+        allow_unreachable_peer:
+          description: Lets restore_in_place start although the peer does not answer, and may have taken the group over
+          type: boolean
     ApiError:
       type: object
       properties:

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South has deleted the group, and keeps its final state. A restore of that backup outlasts its expiry time. */
 @ParameterizedClass
@@ -134,30 +133,50 @@ final class BackupRetentionTest {
         assertThat(south.awaitStatus(GROUP_NAME).epoch()).isLessThan(takeoverEpoch);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "during a cut, a region cannot learn of a takeover while its restore stops the servers",
-            withExceptions = AssertionError.class)
-    void staysBelowPeerThatTakesOverDuringCutWhileServersStop() {
-        String requestId = startRestoreWithSlowServer();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void staysBelowPeerThatTakesOverDuringCutWhileServersStop(boolean allowsUnreachablePeer) {
+        addSlowServer();
+        String requestId = startRestore(backup.withUnreachablePeerAllowed(allowsUnreachablePeer));
         fixture.pair.cutLink();
 
         long takeoverEpoch = north.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
                 .epoch();
-        awaitResult(south, requestId);
 
+        assertThat(awaitResult(south, requestId).reason()).isEqualTo(RefusalReason.PEER_UNREACHABLE);
         assertThat(south.awaitStatus(GROUP_NAME).epoch()).isLessThan(takeoverEpoch);
+        fixture.pair.awaitStatus(south, status -> !status.runningServers().isEmpty());
+    }
+
+    @Test
+    void startsRestoreDuringCutOnlyIfUnreachablePeerIsAllowed() {
+        addSlowServer();
+        fixture.pair.cutLink();
+
+        assertThat(awaitResult(south, startRestore(backup)).reason()).isEqualTo(RefusalReason.PEER_UNREACHABLE);
+        assertThat(south.awaitStatus(GROUP_NAME).runningServers()).isNotEmpty();
+
+        completeJob(south, JobAction.RESTORE_IN_PLACE, backup.withUnreachablePeerAllowed(true));
+        new ModelDisk(south, GROUP_NAME, null, fixture.survivor.copyContent()).checkAll();
     }
 
     /** Returns the request ID, while the restore waits for the server to stop. */
     private String startRestoreWithSlowServer() {
+        addSlowServer();
+        return startRestore(backup);
+    }
+
+    private void addSlowServer() {
         var server = new ServerSpec("db", 1, "process", Map.of(), Map.of(), spec.listDisks());
         BackupFixture.applySpec(south, spec.withServers(GROUP_NAME, List.of(server)));
         fixture.pair.awaitMirrored(south, GROUP_NAME);
         south.region()
                 .listNodes()
                 .forEach(node -> node.getProcess().loop().delayTimers(SimulatedServers.class, Duration.ofSeconds(60)));
-        String requestId = startJob(south, JobAction.RESTORE_IN_PLACE, backup);
+    }
+
+    private String startRestore(JobTarget target) {
+        String requestId = startJob(south, JobAction.RESTORE_IN_PLACE, target);
         fixture.pair.scheduler.runFor(Duration.ofSeconds(2));
         return requestId;
     }

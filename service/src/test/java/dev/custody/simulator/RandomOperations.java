@@ -187,7 +187,10 @@ final class RandomOperations {
         if (parameters.action() == JobAction.DELETE_BACKUP) {
             backups.recordDeletionRequest(parameters.target().backupId());
         }
-        site.operator().submitJob(parameters, detail.status(), null);
+        // A restore in place also runs during a cut, and races with the peer's takeovers.
+        JobTarget target =
+                parameters.target().withUnreachablePeerAllowed(parameters.action() == JobAction.RESTORE_IN_PLACE);
+        site.operator().submitJob(new JobParameters(parameters.action(), parameters.force(), parameters.selectionDigest(), target), detail.status(), null);
     }
 
     private String chooseGroup() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -84,8 +85,9 @@ class ServerStopTest {
         assertThat(host.listAdoptedInstances()).isEmpty();
     }
 
-    @Test
-    void startsNoServerBetweenTheStopForARestoreAndTheRestore() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsNoServerBetweenTheStopForARestoreAndTheRestore(boolean delaysPeer) {
         pair.runJob(pair.south, JobAction.TAKEOVER);
         pair.runJob(north, JobAction.RESYNC);
         pair.awaitMirrored(pair.south, GROUP_NAME);
@@ -94,11 +96,11 @@ class ServerStopTest {
         startServer();
         int appenderCount = host.listAllAppenders().size();
         host.ignoresStop = true;
-        // Once the server has exited, the second check for clients needs several resends.
+        // Once the server has exited, the second check of the peer or for clients needs several resends.
         var droppedCount = new AtomicInteger();
-        north.region()
-                .getNetwork()
-                .setDropFilter(message -> message instanceof GroupMessage.ClientsAnswer
+        Class<?> answerType = delaysPeer ? MirrorMessage.CustodyAnswer.class : GroupMessage.ClientsAnswer.class;
+        (delaysPeer ? pair.link : north.region().getNetwork())
+                .setDropFilter(message -> answerType.isInstance(message)
                         && (droppedCount.get() > 0
                                 || host.listAdoptedInstances().isEmpty())
                         && droppedCount.incrementAndGet() <= 20);

@@ -100,7 +100,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 JobAction.RESTORE_IN_PLACE,
                 GroupSelection.selectNames(List.of(getGroupName())),
                 force,
-                JobTarget.selectBackup(backupId));
+                JobTarget.selectBackup(backupId).withUnreachablePeerAllowed(regionFilter.isRegionChosen()));
         Optional<ApiClient> earlierRegion = findRegionOfRequest(candidates);
         if (earlierRegion.isPresent()) {
             return repeatRestore(candidates, earlierRegion.get(), order);
@@ -157,7 +157,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 .formatted(getGroupName(), region.getRegionName(), backupId));
     }
 
-    /** While the link is down, the region cannot learn of a takeover that overlaps the job, but this command can. */
+    /** A side that has superseded its peer restores during a cut too. Only this command can then see a takeover that overlaps the job. */
     private int restoreSide(ClusterClient candidates, RestoreSide side, ApiClient region, JobRunner.Order order) {
         int exitCode = runRestore(region, side.restrictOrder(order));
         boolean hasRestored = !order.dryRun() && (exitCode == ExitCode.DONE || exitCode == ExitCode.ERROR);

@@ -9,6 +9,10 @@ final class RegionFilter {
     @Option(names = "--region", paramLabel = "REGION", description = "Ask only this region.")
     private @Nullable String regionName;
 
+    boolean isRegionChosen() {
+        return regionName != null;
+    }
+
     ClusterClient restrictClient(ClusterClient cluster) {
         return cluster.restrictToRegion(regionName);
     }

@@ -149,6 +149,16 @@ class BackupChangeCommandsTest {
                 .isEqualTo(ExitCode.DONE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"--yes, false", "--yes --force, false", "--yes --region south, true"})
+    void allowsUnreachablePeerOnlyIfRegionIsChosen(String options, boolean expectsAllowed) {
+        cluster.runCommand("backup restore --in-place %s %s".formatted(options, BACKUP_ID));
+
+        assertThat(listSubmissions())
+                .extracting(request -> request.at("/target/allow_unreachable_peer").asBoolean())
+                .containsExactly(expectsAllowed);
+    }
+
     @Test
     void restoresNothingThatIsTakenOverAfterItsFirstCheck() {
         cluster.setGroups(List.of(createGroup(CustodyState.ACTIVE, 3)), List.of());

@@ -20,6 +20,7 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
@@ -44,6 +45,7 @@ public final class GroupChanges {
     private final ServerControl servers;
     private final CloneSource clones;
     private final UnmanagedClientCheck clientCheck;
+    private int runningFinalPeerCheckCount;
 
     public GroupChanges(
             PrimaryContext context,
@@ -57,6 +59,11 @@ public final class GroupChanges {
         this.servers = servers;
         this.clones = clones;
         this.clientCheck = clientCheck;
+    }
+
+    /** Returns whether a restore in place has stopped the servers, and waits for the peer's answer. */
+    public boolean keepsServersStopped() {
+        return runningFinalPeerCheckCount > 0;
     }
 
     public void runChange(AttemptRun run, JobTarget target, boolean force) {
@@ -87,10 +94,12 @@ public final class GroupChanges {
                         .pinForAttempt(run.attempt(), backup.label().id());
                 Supplier<@Nullable Refusal> check = createRestoreCheck(run, backup);
                 // The first check avoids stopping the managed servers for a restore that will be refused.
-                runUnlessSplit(
+                runAfterFirstPeerCheck(
                         run,
-                        () -> runWithoutUnmanagedClients(
-                                run, force, check, () -> restoreInPlace(run, backup, force, check)));
+                        target.allowUnreachablePeer(),
+                        check,
+                        hasPeerAnswered -> runWithoutUnmanagedClients(
+                                run, force, check, () -> restoreInPlace(run, backup, force, check, hasPeerAnswered)));
             }
             case RESTORE_AS_GROUP -> {
                 if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
@@ -150,9 +159,12 @@ public final class GroupChanges {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        runUnlessSplit(
+        // The copy refuses an unreachable peer itself.
+        runAfterFirstPeerCheck(
                 run,
-                () -> runWithoutUnmanagedClients(run, force, check, () -> {
+                true,
+                check,
+                _ -> runWithoutUnmanagedClients(run, force, check, () -> {
                     if (isAllowed(run, check)) {
                         run.finish(
                                 createDone("backup %s is copied from %s, and then restored"
@@ -290,12 +302,24 @@ public final class GroupChanges {
                 .orElse(null);
     }
 
-    private void restoreInPlace(AttemptRun run, StoredBackup backup, boolean force, Supplier<@Nullable Refusal> check) {
-        runWithStoppedServers(
-                run,
-                check,
-                unstoppedServers ->
-                        runWithoutUnmanagedClients(run, force, check, () -> logRestore(run, backup, unstoppedServers)));
+    /** A peer that has answered the first check must answer again, because it can take over while the servers stop. */
+    private void restoreInPlace(
+            AttemptRun run, StoredBackup backup, boolean force, Supplier<@Nullable Refusal> check, boolean hasPeerAnswered) {
+        runWithStoppedServers(run, check, unstoppedServers -> {
+            Runnable restore =
+                    () -> runWithoutUnmanagedClients(run, force, check, () -> logRestore(run, backup, unstoppedServers));
+            if (hasPeerAnswered && !run.attempt().dryRun()) {
+                runningFinalPeerCheckCount++;
+                mirror.awaitFreshReport(null, report -> {
+                    runningFinalPeerCheckCount--;
+                    if (isAllowed(run, check) && isAllowed(run, () -> rules.checkRestoreAgainstPeer(report))) {
+                        restore.run();
+                    }
+                });
+            } else {
+                restore.run();
+            }
+        });
     }
 
     private void logRestore(AttemptRun run, StoredBackup backup, StopResult unstoppedServers) {
@@ -358,20 +382,30 @@ public final class GroupChanges {
         }));
     }
 
-    /** The flag alone is no obstacle, because it never clears while the peer is lost. A split that can be resynced is. */
-    private void runUnlessSplit(AttemptRun run, Runnable change) {
-        if (!context.getProposed().getCustody().splitBrainRisk() || !mirror.mayLinkBeUp()) {
-            change.run();
+    /**
+     * Reads the peer's custody for a restore in place. The answer is optional if the operator has chosen this side, by a takeover
+     * or with {@code allowsUnreachablePeer}. {@code change} receives whether the peer has answered.
+     */
+    private void runAfterFirstPeerCheck(
+            AttemptRun run, boolean allowsUnreachablePeer, Supplier<@Nullable Refusal> check, Consumer<Boolean> change) {
+        if (!isAllowed(run, check)) {
             return;
         }
-        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
-            boolean isSplit = report != null && !report.record().custody().isStandby();
-            if (isAllowed(
-                    run,
-                    () -> isSplit ? rules.checkUnflaggedOwnership(run.attempt().expectedEpoch()) : null)) {
-                change.run();
+        boolean isAnswerOptional = allowsUnreachablePeer || rules.hasSupersededPeer();
+        Consumer<@Nullable PeerReport> handleReport = report -> {
+            if (isAllowed(run, check)
+                    && ((report == null && isAnswerOptional)
+                            || isAllowed(run, () -> rules.checkRestoreAgainstPeer(report)))) {
+                change.accept(report != null);
             }
-        });
+        };
+        if (!isAnswerOptional) {
+            mirror.awaitFreshReport(null, handleReport);
+        } else if (mirror.mayLinkBeUp()) {
+            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, handleReport);
+        } else {
+            change.accept(false);
+        }
     }
 
     private static boolean isAllowed(AttemptRun run, Supplier<@Nullable Refusal> check) {

@@ -136,6 +136,27 @@ public record ChangeRules(PrimaryContext context) {
         return custody.isSplit() && custody.getPeerEpoch() > peerEpoch ? checkNotFlagged() : null;
     }
 
+    /** Returns whether this region has taken the group over, and has not seen the peer follow or pass that epoch. */
+    public boolean hasSupersededPeer() {
+        RegionCustody custody = context.getProposed().getCustody();
+        return hasNewerCustody()
+                && (custody.splitBrainRisk()
+                        || (custody.peer() != null && !custody.peer().custody().isStandby()));
+    }
+
+    /**
+     * Checks that the epoch of a restore in place passes no takeover. {@code report} is the peer's fresh answer, or null.
+     * The flag alone is no obstacle, because it never clears while the peer is lost. A split that can be resynced is.
+     */
+    public @Nullable Refusal checkRestoreAgainstPeer(@Nullable PeerReport report) {
+        if (report == null) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} did not answer, and may have taken {group} over. Next: restore the link and repeat this command or, to restore {local} in any case, custody backup restore with --region {local} and a new request ID");
+        }
+        return report.record().custody().isStandby() ? null : checkNotFlagged();
+    }
+
     public @Nullable Refusal checkDrill() {
         GroupState state = context.getProposed();
         if (!state.getCustody().current().isStandby()) {

@@ -104,7 +104,7 @@ final class GroupOperations {
                 changeBackup(backup, JobAction.COPY_BACKUP);
             }
             restoreWhileAttached(region, backup);
-            runRestore(jobs.createRequest(region, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backup.id())));
+            runRestore(jobs.createRequest(region, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backup.id()).withUnreachablePeerAllowed(true)));
         });
     }
 
