@@ -15,10 +15,7 @@ async function openBackup(page) {
 }
 
 testPage('shows a copy that another client has started, until it has arrived', 'backups', async (page) => {
-  const createdId = await cluster.createBackup('orders', 16 << 20);
-  // This job ends after the automatic copy.
-  await cluster.runCommand('backup', 'copy', createdId, '--to', 'south');
-  await cluster.runCommand('backup', 'delete', createdId, '--region', 'south', '--yes');
+  await cluster.deleteSecondCopy(await cluster.createBackup('orders', 16 << 20), 'south');
   const backupId = await openBackup(page);
   await cluster.runLocalCommand('link', 'set', '--link-rate', '500kbit');
   await cluster.runCommand('backup', 'copy', backupId, '--to', 'south', '--no-wait');

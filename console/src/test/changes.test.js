@@ -67,6 +67,32 @@ testPage('names a selected group that a failover skips', 'groups', async (page) 
   await waitForText(outcome, 'skipped, because north is already the standby of fleet-1');
 });
 
+for (const [group, region, label] of [
+  ['fleet-4', 'south', 'Take over in south'],
+  ['fleet-5', 'north', 'Fail over to south'],
+]) {
+  testPage(`refuses "${label}" for a group whose custody changes under the dialog`, 'groups', async (page) => {
+    await cluster.runJob('north', 'resume_mirror', [group]);
+    await cluster.runCommand('group', 'wait', group, '--for', 'protected');
+    if (region === 'south') {
+      await cluster.runJob('north', 'release', [group]);
+    }
+    await page.getByLabel(`Select ${group}`).click();
+    await findButton(page, `${label}…`).click();
+    await waitForText(page, `${region} would accept this for 1 group.`);
+    const [{ epoch }] = (await cluster.runJob(region, 'takeover', [group])).results;
+    await cluster.runCommand('group', 'wait', group, '--for', 'protected');
+
+    await page.getByLabel('Type south to confirm').fill('south');
+    await findButton(page, label).click();
+
+    await waitForText(page, /^(Done|Did not succeed):$/);
+    const { status } = (await cluster.callApi(region, `/groups/${group}`)).group;
+    assert.deepEqual([status.state, status.epoch], ['active', epoch]);
+    await waitForText(page, 'Refused: epoch_changed');
+  });
+}
+
 testPage('does not draw a standby as released while the peer does not answer', 'groups?id=fleet-1', async (page) => {
   const drawing = page.getByRole('group', { name: 'Custody history' });
   await waitForText(drawing, 'Takeover');

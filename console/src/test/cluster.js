@@ -138,6 +138,13 @@ export class Cluster {
     return /** @type {string} */ (results[0].backup_id);
   }
 
+  /** Waits for the automatic copy of a backup in `region`, and deletes that copy. @param {string} backupId @param {string} region */
+  async deleteSecondCopy(backupId, region) {
+    // This job ends after the automatic copy.
+    await this.runCommand('backup', 'copy', backupId, '--to', region);
+    await this.runCommand('backup', 'delete', backupId, '--region', region, '--yes');
+  }
+
   /** Writes incompressible data to the start of each disk. @param {{region: string, group: string, byteCount: number}[]} writes */
   async writeDisks(writes) {
     const commands = writes.flatMap(({ region, group, byteCount }) => [

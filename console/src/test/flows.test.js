@@ -18,14 +18,11 @@ const WEB_GROUPS = ['web-1', 'web-2', 'web-3'];
 const SPLIT_GROUPS = ['orders', 'billing', 'mail', 'search', ...WEB_GROUPS];
 const MIB = 1 << 20;
 
-// Without split mirroring, the resync of orders has all its data to send, and its backup is copied by hand.
-const { cluster, browser } = await startSuite(
-  [
-    ...['orders', 'billing'].map((name) => ({ name, labels: { tier: 'gold' } })),
-    ...[...WEB_GROUPS, 'search', 'wiki'].map((name) => ({ name, labels: { tier: 'golden' } })),
-    { name: 'mail', labels: { note: MARKUP_LABEL } },
-  ].map((group) => ({ ...group, split_mirroring: group.name !== 'orders' })),
-);
+const { cluster, browser } = await startSuite([
+  ...['orders', 'billing'].map((name) => ({ name, labels: { tier: 'gold' } })),
+  ...[...WEB_GROUPS, 'search', 'wiki'].map((name) => ({ name, labels: { tier: 'golden' } })),
+  { name: 'mail', labels: { note: MARKUP_LABEL } },
+]);
 const operator = await openConsole(browser, cluster.listNodes('north')[0].api_url);
 const { page } = operator;
 let hasFailed = false;
@@ -160,7 +157,7 @@ testStep('resolves the split with mixed survivors by keyboard alone', async () =
   await waitForText(page, 'Both regions would accept the plan for 6 groups.');
   await waitForText(
     page.getByRole('region', { name: 'Keep north for 2 groups' }),
-    /Takeovers\s*2\s*To backups\s*1\.0 MiB\s*To send\s*3\.0 MiB/,
+    /Takeovers\s*2\s*To backups\s*1\.0 MiB\s*To send\s*0 B/,
   );
   await waitForText(page.getByRole('region', { name: 'Keep south for 4 groups' }), 'south takes over 1 group.');
   await waitForText(page, /only the side that stands down has been written since the fork: web-1\./);
@@ -170,6 +167,9 @@ testStep('resolves the split with mixed survivors by keyboard alone', async () =
   // This change comes after the review, so only the regions can refuse the row.
   await cluster.runCommand('takeover', 'web-3', '--region', 'south', '--force', '--yes');
   await cluster.runLocalCommand('link', 'set', '--link-rate', '500kbit');
+  // The earlier writes have been mirrored during the split. These leave the resync something to send.
+  await cluster.writeDisks([{ region: 'north', group: 'orders', byteCount: 32 * MIB }]);
+  await waitForText(page.getByRole('region', { name: 'Keep north for 2 groups' }), /To send\s*[23]\d(\.\d)? MiB/);
   await tabTo(page, page.getByRole('checkbox'));
   await keyboard.press('Space');
   await page.locator('button:enabled', { hasText: 'Apply to 6 groups' }).waitFor();
@@ -232,7 +232,9 @@ testStep('holds, copies, restores and deletes a backup', async () => {
   }
 
   await openSection(page, 'Backups');
-  await page.getByRole('link', { name: /^orders\.e2/ }).click();
+  const link = page.getByRole('link', { name: /^orders\.e2/ });
+  await cluster.deleteSecondCopy(await link.innerText(), 'north');
+  await link.click();
   await waitForText(page, 'Stored in south');
   await runAction('south', 'Copy to north');
   await runAction('south', 'Hold');

@@ -4,8 +4,7 @@ import { findRow, listSuccessTexts, openSection, saveScreenshots, waitForText } 
 import { startSuite } from './suite.js';
 
 const { cluster, testPage } = await startSuite([
-  // Without split mirroring, north gets no second copy of the backup that south stores.
-  { name: 'orders', active_region: 'south', split_mirroring: false },
+  { name: 'orders', active_region: 'south' },
   { name: 'billing', active_region: 'south' },
 ]);
 
@@ -45,7 +44,9 @@ testPage(
 
 testPage('shows a lost ZooKeeper member, and no cached state once the quorum is lost', 'overview', async (page) => {
   await cluster.runJob('north', 'takeover', ['orders'], { force: true });
-  await cluster.runJob('south', 'resync', ['orders']);
+  const { results } = await cluster.runJob('south', 'resync', ['orders']);
+  // The next test needs a backup that only south stores.
+  await cluster.deleteSecondCopy(/** @type {string} */ (results[0].backup_id), 'north');
   // The tab stays on the last node, whose cache still lists south-2 as up.
   await page.route(`${cluster.listNodes('south')[1].api_url}/**`, (route) => route.abort());
   await cluster.killNodes('south-3');

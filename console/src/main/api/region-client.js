@@ -86,6 +86,11 @@ export class RegionClient {
     return this.#callApi('/groups');
   }
 
+  /** Omits the names that the region does not list. @param {string[]} names @returns {Promise<Schema<'GroupList'>>} */
+  queryGroups(names) {
+    return this.#callApi('/groups/query?ignore_missing=true', { names });
+  }
+
   /** @param {string} name @returns {Promise<Schema<'GroupDetail'> | null>} */
   findGroup(name) {
     return this.#findItem('groups', name);

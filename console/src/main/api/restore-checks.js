@@ -11,11 +11,10 @@ export async function checkNameFreeInPeer(session, region, name) {
 }
 
 /**
- * Returns the group's epoch in `region`, or null if it is unknown. Throws if the other region has taken the group over,
- * because a restore's new epoch would make this side the survivor.
+ * Throws if the other region has taken the group over, because a restore's new epoch would make this side the survivor.
  * @param {Session} session @param {string} region @param {string} name
  */
-export async function readUnsupersededEpoch(session, region, name) {
+export async function checkNotSuperseded(session, region, name) {
   const sides = await findSides(session, name);
   const epoch = sides.find((side) => side.region === region)?.group.status?.epoch ?? null;
   const newer = sides.find((side) => epoch !== null && (side.group.status?.epoch ?? 0) > epoch);
@@ -24,7 +23,6 @@ export async function readUnsupersededEpoch(session, region, name) {
       `${newer.region} has taken ${name} over. Resync it, or restore this side with custody backup restore --region ${region}.`,
     );
   }
-  return epoch;
 }
 
 /** @param {Session} session @param {string} name */

@@ -1,7 +1,7 @@
 import { h } from 'preact';
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
 import { useOperation, useQuery } from '../api/hooks.js';
-import { checkNameFreeInPeer, readUnsupersededEpoch } from '../api/restore-checks.js';
+import { checkNameFreeInPeer, checkNotSuperseded } from '../api/restore-checks.js';
 import { getClient } from '../api/session.js';
 import { mayLeaveCopy } from '../model/backups.js';
 import { formatCount } from '../model/format.js';
@@ -31,7 +31,12 @@ import { ResultTable } from './job-tables.js';
 
 /** The group names or backup IDs that one region's job acts on. @typedef {{region: string, names: string[]}} JobScope */
 
+/** By group name, the epoch that a check has seen, or null for a group that did not answer. @typedef {Record<string, number | null>} Epochs */
+
 const REFUSAL_PAGE_ROW_COUNT = 3;
+
+/** These are refused for a group whose custody has changed since the check. @type {Schema<'JobAction'>[]} */
+const CUSTODY_ACTIONS = ['takeover', 'failover', 'restore_in_place'];
 
 /**
  * Dry-runs a job, and submits it for the whole selection, so that the job records each refusal too.
@@ -50,11 +55,9 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const regionText = scopes.map((scope) => scope.region).join(' and ');
   const needsName = proposal.action === 'restore_as_group';
   const deletesAllCopies = 'backups' in proposal && proposal.action === 'delete_backup';
-  /** The epoch that the last check of a restore in place has seen. */
-  const checkedEpoch = useRef(/** @type {number | null} */ (null));
 
-  /** @param {JobScope} scope @param {boolean} dryRun */
-  const submitJob = ({ region, names }, dryRun) =>
+  /** @param {JobScope} scope @param {boolean} dryRun @param {Epochs | null} epochs */
+  const submitJob = ({ region, names }, dryRun, epochs) =>
     getClient(session, region).submitJob({
       request_id: requestId,
       action: proposal.action,
@@ -72,23 +75,22 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         backup_in_peer: false,
         allow_unreachable_peer: false,
       },
-      ...(proposal.action === 'restore_in_place' &&
-        !dryRun && { confirmed_groups: { [names[0]]: checkedEpoch.current } }),
+      ...(epochs && { confirmed_groups: epochs }),
       dry_run: dryRun,
     });
   const isNameMissing = needsName && newGroupName === '';
-  /** @param {boolean} dryRun */
-  const submitJobs = (dryRun) => Promise.all(scopes.map((scope) => submitJob(scope, dryRun)));
+  /** @param {boolean} dryRun @param {Epochs | null} epochs */
+  const submitJobs = (dryRun, epochs) => Promise.all(scopes.map((scope) => submitJob(scope, dryRun, epochs)));
   const check = useQuery(requestId, async () => {
     if (isNameMissing) {
       return null;
     }
-    const [jobs, epoch] = await Promise.all([submitJobs(true), checkRestore()]);
-    checkedEpoch.current = epoch;
-    return jobs;
+    const epochs = CUSTODY_ACTIONS.includes(proposal.action) ? await readEpochs(session, scopes[0]) : null;
+    const [jobs] = await Promise.all([submitJobs(true, epochs), checkRestore()]);
+    return { jobs, epochs };
   });
   const submittedRequestId = useRef('');
-  const checkedJobs = check.data ?? [];
+  const checkedJobs = check.data?.jobs ?? [];
   const acceptedCount = checkedJobs.flatMap((job) => job.results).filter(({ outcome }) => outcome === 'done').length;
   const refusals = [...checkedJobs.flatMap((job) => job.results), ...listOmittedRows(proposal, checkedJobs)].filter(
     (result) => result.outcome !== 'done',
@@ -111,18 +113,19 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
     return conditions.find(([isBlocking]) => isBlocking)?.[1] ?? null;
   }
 
-  /** Throws if the other region rules out a restore. Returns the epoch for one in place, and otherwise null. */
+  /** Throws if the other region rules out a restore. */
   async function checkRestore() {
     const [{ region, names }] = scopes;
     if (needsName) {
       await checkNameFreeInPeer(session, region, newGroupName);
+    } else if (proposal.action === 'restore_in_place') {
+      await checkNotSuperseded(session, region, names[0]);
     }
-    return proposal.action === 'restore_in_place' ? readUnsupersededEpoch(session, region, names[0]) : null;
   }
 
   async function passesCheckAgain() {
     if (deletesAllCopies) {
-      return !mayLeaveCopy(await submitJobs(true));
+      return !mayLeaveCopy(await submitJobs(true, null));
     }
     return checkRestore().then(
       () => true,
@@ -137,7 +140,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       return;
     }
     submittedRequestId.current = requestId;
-    const jobs = await submitJobs(false);
+    const jobs = await submitJobs(false, check.data?.epochs ?? null);
     onSubmit({
       title: proposal.title,
       noun,
@@ -214,6 +217,13 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       ),
     ),
   );
+}
+
+/** @param {import('../api/session.js').Session} session @param {JobScope} scope @returns {Promise<Epochs>} */
+async function readEpochs(session, { region, names }) {
+  const { groups } = await getClient(session, region).queryGroups(names);
+  const epochsByName = new Map(groups.map((group) => [group.name, group.status?.epoch]));
+  return Object.fromEntries(names.map((name) => [name, epochsByName.get(name) ?? null]));
 }
 
 /** @param {JobProposal} proposal @param {import('../api/session.js').Session} session @returns {JobScope[]} */
