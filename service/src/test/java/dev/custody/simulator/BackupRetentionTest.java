@@ -145,16 +145,16 @@ final class BackupRetentionTest {
 
         assertThat(awaitResult(south, requestId).reason()).isEqualTo(RefusalReason.PEER_UNREACHABLE);
         assertThat(south.awaitStatus(GROUP_NAME).epoch()).isLessThan(takeoverEpoch);
-        fixture.pair.awaitStatus(south, status -> !status.runningServers().isEmpty());
     }
 
     @Test
     void startsRestoreDuringCutOnlyIfUnreachablePeerIsAllowed() {
         addSlowServer();
+        long epoch = south.awaitStatus(GROUP_NAME).epoch();
         fixture.pair.cutLink();
 
         assertThat(awaitResult(south, startRestore(backup)).reason()).isEqualTo(RefusalReason.PEER_UNREACHABLE);
-        assertThat(south.awaitStatus(GROUP_NAME).runningServers()).isNotEmpty();
+        assertThat(south.awaitStatus(GROUP_NAME).epoch()).isEqualTo(epoch);
 
         completeJob(south, JobAction.RESTORE_IN_PLACE, backup.withUnreachablePeerAllowed(true));
         new ModelDisk(south, GROUP_NAME, null, fixture.survivor.copyContent()).checkAll();

@@ -13,6 +13,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.servers.DirectiveVersion;
@@ -88,11 +89,7 @@ class ServerStopTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void startsNoServerBetweenTheStopForARestoreAndTheRestore(boolean delaysPeer) {
-        pair.runJob(pair.south, JobAction.TAKEOVER);
-        pair.runJob(north, JobAction.RESYNC);
-        pair.awaitMirrored(pair.south, GROUP_NAME);
-        pair.runJob(pair.south, JobAction.FAILOVER);
-        String backupId = north.awaitDetail(GROUP_NAME).backups().getFirst().id();
+        String backupId = createBackupAndFailBack();
         startServer();
         int appenderCount = host.listAllAppenders().size();
         host.ignoresStop = true;
@@ -111,6 +108,22 @@ class ServerStopTest {
 
         assertThat(droppedCount.get()).isGreaterThan(20);
         assertThat(host.listAllAppenders()).hasSize(appenderCount);
+    }
+
+    @Test
+    void restartsServerOfRestoreThatCutInterrupts() {
+        String backupId = createBackupAndFailBack();
+        startServer();
+        List<ServerInstance> stoppedInstances = host.listAdoptedInstances();
+        host.ignoresStop = true;
+        String requestId = BackupFixture.startJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        pair.cutLink();
+
+        assertThat(BackupFixture.awaitResult(north, requestId).reason()).isEqualTo(RefusalReason.PEER_UNREACHABLE);
+        pair.awaitStatus(north, status -> !status.runningServers().isEmpty());
+        assertThat(host.listAdoptedInstances()).hasSize(1).doesNotContainAnyElementsOf(stoppedInstances);
     }
 
     @Test
@@ -256,6 +269,14 @@ class ServerStopTest {
         assertThat(north.operator().getLatestResult().message())
                 .contains("killed after stop_grace")
                 .endsWith(": app, db");
+    }
+
+    private String createBackupAndFailBack() {
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(north, JobAction.RESYNC);
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        pair.runJob(pair.south, JobAction.FAILOVER);
+        return north.awaitDetail(GROUP_NAME).backups().getFirst().id();
     }
 
     private void startServer() {

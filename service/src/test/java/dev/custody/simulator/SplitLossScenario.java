@@ -61,7 +61,7 @@ final class SplitLossScenario {
                 .as("the lost region's branch holds %s, expected at least %s", kept, expected)
                 .isTrue();
 
-        runJob(JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(label.id()));
+        runJob(JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(label.id()).withUnreachablePeerAllowed(true));
         assertThat(remaining.awaitVerifiedDisks(groupName))
                 .as("restored branch")
                 .isEqualTo(kept);
