@@ -256,7 +256,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         }
         lag.advance(nowMillis);
         stallDetector.sampleProgress(nowMillis);
-        // A restore in place checks the peer and the clients after its servers have stopped, which must not restart meanwhile.
+        // A restore in place checks the peer and the clients after its servers have stopped, which must not restart
+        // meanwhile.
         if (!changes.keepsServersStopped() && !clientCheck.defersAttaches()) {
             servers.advance(nowMillis, mirror.isPeerReachable());
         }

@@ -46,12 +46,28 @@ public record JobTarget(
 
     public JobTarget withBackup(String newBackupId) {
         return new JobTarget(
-                newBackupId, newGroup, startServers, requirePeerCopy, purge, allCopies, restoreRequestId, backupInPeer, allowUnreachablePeer);
+                newBackupId,
+                newGroup,
+                startServers,
+                requirePeerCopy,
+                purge,
+                allCopies,
+                restoreRequestId,
+                backupInPeer,
+                allowUnreachablePeer);
     }
 
     public JobTarget withUnreachablePeerAllowed(boolean allowed) {
         return new JobTarget(
-                backupId, newGroup, startServers, requirePeerCopy, purge, allCopies, restoreRequestId, backupInPeer, allowed);
+                backupId,
+                newGroup,
+                startServers,
+                requirePeerCopy,
+                purge,
+                allCopies,
+                restoreRequestId,
+                backupInPeer,
+                allowed);
     }
 
     public static JobTarget selectBackupForRestore(String backupId, String restoreRequestId) {

@@ -309,6 +309,31 @@ final class BackupLifecycleTest {
     }
 
     @Test
+    void dropsEstimatedLabelsOfCopyOnceItsGroupReachesStandby() {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        Site south = fixture.south;
+        GroupSpec spec = south.awaitDetail(GROUP_NAME).spec();
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.link.setDropFilter(MirrorMessage.DeltaChunk.class::isInstance);
+        BackupFixture.startJob(south, JobAction.DELETE_GROUP, JobTarget.PURGE);
+        fixture.pair.awaitStatus(south, GroupReply.Status::deleted);
+        BackupFixture.applySpec(south, replaceLabels(spec, "test"));
+        String backupId = completeJob(south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup())
+                .backupId();
+        completeJob(south, JobAction.PAUSE_MIRROR, JobTarget.NONE);
+        fixture.pair.link.setDropFilter(_ -> false);
+        completeJob(south, JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId));
+        assertThat(findLabel(fixture.north, backupId).hasEstimatedGroupLabels()).isTrue();
+
+        completeJob(south, JobAction.RESUME_MIRROR, JobTarget.NONE);
+        fixture.pair.awaitMirrored(south, GROUP_NAME);
+
+        for (Site site : List.of(south, fixture.north)) {
+            assertThat(findLabel(site, backupId).deletedGroup()).isNull();
+        }
+    }
+
+    @Test
     void doubtsLabelsOfDeletionThatStandDownAbandons() {
         var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
         Site south = fixture.south;

@@ -190,7 +190,12 @@ final class RandomOperations {
         // A restore in place also runs during a cut, and races with the peer's takeovers.
         JobTarget target =
                 parameters.target().withUnreachablePeerAllowed(parameters.action() == JobAction.RESTORE_IN_PLACE);
-        site.operator().submitJob(new JobParameters(parameters.action(), parameters.force(), parameters.selectionDigest(), target), detail.status(), null);
+        site.operator()
+                .submitJob(
+                        new JobParameters(
+                                parameters.action(), parameters.force(), parameters.selectionDigest(), target),
+                        detail.status(),
+                        null);
     }
 
     private String chooseGroup() {

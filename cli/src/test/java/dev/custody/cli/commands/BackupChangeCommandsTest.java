@@ -155,7 +155,8 @@ class BackupChangeCommandsTest {
         cluster.runCommand("backup restore --in-place %s %s".formatted(options, BACKUP_ID));
 
         assertThat(listSubmissions())
-                .extracting(request -> request.at("/target/allow_unreachable_peer").asBoolean())
+                .extracting(
+                        request -> request.at("/target/allow_unreachable_peer").asBoolean())
                 .containsExactly(expectsAllowed);
     }
 

@@ -304,10 +304,14 @@ public final class GroupChanges {
 
     /** A peer that has answered the first check must answer again, because it can take over while the servers stop. */
     private void restoreInPlace(
-            AttemptRun run, StoredBackup backup, boolean force, Supplier<@Nullable Refusal> check, boolean hasPeerAnswered) {
+            AttemptRun run,
+            StoredBackup backup,
+            boolean force,
+            Supplier<@Nullable Refusal> check,
+            boolean hasPeerAnswered) {
         runWithStoppedServers(run, check, unstoppedServers -> {
-            Runnable restore =
-                    () -> runWithoutUnmanagedClients(run, force, check, () -> logRestore(run, backup, unstoppedServers));
+            Runnable restore = () ->
+                    runWithoutUnmanagedClients(run, force, check, () -> logRestore(run, backup, unstoppedServers));
             if (hasPeerAnswered && !run.attempt().dryRun()) {
                 runningFinalPeerCheckCount++;
                 mirror.awaitFreshReport(null, report -> {
@@ -387,7 +391,10 @@ public final class GroupChanges {
      * or with {@code allowsUnreachablePeer}. {@code change} receives whether the peer has answered.
      */
     private void runAfterFirstPeerCheck(
-            AttemptRun run, boolean allowsUnreachablePeer, Supplier<@Nullable Refusal> check, Consumer<Boolean> change) {
+            AttemptRun run,
+            boolean allowsUnreachablePeer,
+            Supplier<@Nullable Refusal> check,
+            Consumer<Boolean> change) {
         if (!isAllowed(run, check)) {
             return;
         }

@@ -134,6 +134,10 @@ public record StoredBackup(
         Backup.DeletedGroup known = label.deletedGroup();
         Layout.Deletion deletion = liveLayout.lastDeletion();
         if (layout.getDeletionEpoch() == liveLayout.getDeletionEpoch()) {
+            if (known != null && known.estimated() && known.epoch() == label.epoch() && deletion != null) {
+                // No deletion was recorded: the copy arrived before its group's first snapshot.
+                return withLabel(label.withDeletedGroup(null));
+            }
             // A stand-down has abandoned the recorded deletion, or its snapshot has yet to arrive.
             return known == null ? this : withDeletedGroup(known.labels(), known.epoch(), true);
         }

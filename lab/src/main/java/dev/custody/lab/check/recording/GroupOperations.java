@@ -104,7 +104,10 @@ final class GroupOperations {
                 changeBackup(backup, JobAction.COPY_BACKUP);
             }
             restoreWhileAttached(region, backup);
-            runRestore(jobs.createRequest(region, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backup.id()).withUnreachablePeerAllowed(true)));
+            runRestore(jobs.createRequest(
+                    region,
+                    JobAction.RESTORE_IN_PLACE,
+                    JobTarget.selectBackup(backup.id()).withUnreachablePeerAllowed(true)));
         });
     }
 
