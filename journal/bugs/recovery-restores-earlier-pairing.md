@@ -5,5 +5,5 @@
 - **Cause.** The pairing is part of the configuration that a recovery can roll back.
 - **Fix.** `--replace` also adopts a region that is already paired with the survivor. A client configuration that lists the replaced region
   looks the same, so a region now remembers the peers that it replaced, and refuses them.
-- **Limits.** Replacements by 0.2.0 were not recorded. A dry run does not predict that refusal.
+- **Regression.** That list lacks the replacements by 0.2.0: see `replaced-region-is-adopted-again.md`.
 - **Tests.** `RegionIdentityTest.repeatsReplacementThatRegionRecoveryHasUndone` and `MaintenanceTest.neverAdoptsReplacedPeerAgain`.

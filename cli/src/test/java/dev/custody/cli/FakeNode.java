@@ -50,7 +50,16 @@ public final class FakeNode implements AutoCloseable {
         setHandler(
                 "/v1/region",
                 _ -> new RegionView(
-                        regionName, new UUID(0, 1), Map.of(), List.of(), null, null, List.of(), null, "0.3.0"));
+                        regionName,
+                        new UUID(0, 1),
+                        Map.of(),
+                        List.of(),
+                        null,
+                        null,
+                        List.of(),
+                        null,
+                        List.of(),
+                        "0.3.0"));
         setHandler("/v1/change-count", _ -> new ChangeCount(0));
         server.createContext("/", this::serveExchange);
         server.setExecutor(executor);

@@ -82,6 +82,7 @@ final class RegionRoutes {
                 pair == null ? null : pair.issuesOddEpochs(),
                 peer == null ? List.of() : peer.apiAddresses(),
                 peer == null ? null : peer.id(),
+                peer == null ? List.of() : peer.replacedPeerIds(),
                 ProductVersion.readVersion());
     }
 
@@ -92,8 +93,16 @@ final class RegionRoutes {
         }
         // Both regions derive the parity from the two names, so they cannot choose the same one.
         boolean issuesOddEpochs = region.getName().compareTo(peer.name()) < 0;
+        RegionIdentity storedPeer = region.findPeerIdentity();
+        // Only the link supplies replacedPeerIds, so a repeated pairing keeps them.
         RegionIdentity identity = new RegionIdentity(
-                peer.name(), peer.regionId(), peer.linkAddresses(), requireNonNullElse(peer.apiAddresses(), List.of()));
+                peer.name(),
+                peer.regionId(),
+                peer.linkAddresses(),
+                requireNonNullElse(peer.apiAddresses(), List.of()),
+                storedPeer != null && storedPeer.id().equals(peer.regionId())
+                        ? storedPeer.replacedPeerIds()
+                        : List.of());
         return describeRegion(
                 peer.replace()
                         ? region.replacePeer(identity, issuesOddEpochs, () -> call.beginChange(ChangeScope.REGION))

@@ -233,7 +233,12 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
                 .map(NodeRegistration::apiAddress)
                 .sorted()
                 .toList();
-        return new RegionIdentity(name, getId(), linkAddresses, apiAddresses);
+        return new RegionIdentity(
+                name,
+                getId(),
+                linkAddresses,
+                apiAddresses,
+                caches.getRegionState().replacedPeerIds());
     }
 
     @Override

@@ -1348,6 +1348,10 @@ components:
           description: A client must not take another region for the peer, whatever its name
           type: [string, 'null']
           format: uuid
+        predecessor_ids:
+          description: The regions that the peer had replaced when it was last heard
+          type: array
+          items: {type: string, format: uuid}
         version: {type: string, description: The answering node's release}
     GroupSpec:
       type: object

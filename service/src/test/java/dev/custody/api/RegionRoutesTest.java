@@ -9,6 +9,7 @@ import dev.custody.api.model.EnsembleHealth.MemberState;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeState;
 import dev.custody.api.model.RegionStatus;
+import dev.custody.api.model.RegionView;
 import dev.custody.control.RegionIdentity;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.CustodyState;
@@ -107,5 +108,20 @@ class RegionRoutesTest {
                         .formatted(new UUID(0, 3)));
 
         assertThat(api.region.peerIdentity.id()).isEqualTo(new UUID(0, isReachable ? 2 : 3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsPredecessorsOnlyWhilePeerIsUnchanged(boolean isReplaced) {
+        List<UUID> predecessorIds = List.of(new UUID(0, 9));
+        api.region.peerIdentity = new RegionIdentity("south", new UUID(0, 2), Map.of(), List.of(), predecessorIds);
+
+        RegionView view = api.post(
+                "/v1/region/pair",
+                "{'name': 'south', 'region_id': '%s', 'link_addresses': {'south-1': 'host:4'}, 'replace': %s}"
+                        .formatted(new UUID(0, isReplaced ? 3 : 2), isReplaced),
+                RegionView.class);
+
+        assertThat(view.predecessorIds()).isEqualTo(isReplaced ? List.of() : predecessorIds);
     }
 }

@@ -173,6 +173,6 @@ final class MessageFuzzTest {
                                 List.of(ServerCondition.createUnreported("web", "north-1")),
                                 List.of("app")),
                         new PeerDirectoryMessage(new RegionIdentity(
-                                "north", id, Map.of("north-1", "127.0.0.1:1"), List.of("127.0.0.1:2")))));
+                                "north", id, Map.of("north-1", "127.0.0.1:1"), List.of("127.0.0.1:2"), List.of(id)))));
     }
 }

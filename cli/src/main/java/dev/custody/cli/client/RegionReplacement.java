@@ -1,5 +1,7 @@
 package dev.custody.cli.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
@@ -8,6 +10,7 @@ import dev.custody.api.model.RegionView;
 import dev.custody.model.CustodyState;
 import dev.custody.model.NameLists;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,8 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
             return null;
         }
         RegionView survivor = firstSurvives ? views.getFirst() : views.getLast();
+        RegionView replacement = firstSurvives ? views.getLast() : views.getFirst();
+        checkSuccession(survivor, replacement);
         List<GroupView> groups = cluster.getRegion(survivor.name())
                 .queryGroups(GroupSelection.ALL)
                 .groups();
@@ -40,7 +45,7 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
                 .filter(group -> group.status() == null || group.status().state() == CustodyState.STANDBY)
                 .map(GroupView::name)
                 .toList();
-        return new RegionReplacement(survivor, firstSurvives ? views.getLast() : views.getFirst(), inactiveGroups);
+        return new RegionReplacement(survivor, replacement, inactiveGroups);
     }
 
     /** Says what could be lost. */
@@ -65,6 +70,22 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
                         replacement.linkAddresses(),
                         replacement.apiAddresses(),
                         true));
+    }
+
+    /** A region that has been replaced is still paired with the survivor too, and release 0.2.0 left no record of it there. */
+    private static void checkSuccession(RegionView survivor, RegionView replacement) {
+        List<UUID> predecessorIds = requireNonNullElse(replacement.predecessorIds(), List.of());
+        if (replacement.peerRegion() != null
+                && predecessorIds.stream().noneMatch(id -> id.equals(survivor.peerRegionId()))) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "region %s (id=%s) is not empty, and has no record of replacing the present peer of region %s (id=%s), so it may have been replaced itself; list the present peer's nodes, or empty ones, in the client configuration"
+                            .formatted(
+                                    replacement.name(),
+                                    replacement.regionId(),
+                                    survivor.name(),
+                                    survivor.peerRegionId()));
+        }
     }
 
     /** A repeat after a failure halfway finds the survivor paired with a region that is still unpaired. */

@@ -70,8 +70,9 @@ class RegionIdentityTest {
 
     @Test
     void repeatsReplacementThatRegionRecoveryHasUndone() {
-        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0");
-        var view = new RegionView("north", NORTH_ID, Map.of(), List.of(), "south", true, List.of(), OTHER_ID, "0.3.0");
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", SOUTH_ID);
+        var view = new RegionView(
+                "north", NORTH_ID, Map.of(), List.of(), "south", true, List.of(), OTHER_ID, List.of(), "0.3.0");
         List.of(cluster.north, cluster.south).forEach(node -> node.setHandler("/v1/region/pair", _ -> view));
 
         assertThat(cluster.runCommand("region pair --replace --yes").exitCode()).isEqualTo(ExitCode.DONE);
@@ -80,6 +81,18 @@ class RegionIdentityTest {
                 cluster.north.listRequests("/v1/region/pair").getFirst().body();
         assertThat(request.required("replace").asBoolean()).isTrue();
         assertThat(request.required("region_id").asText()).isEqualTo(OTHER_ID.toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--yes", "--dry-run"})
+    void adoptsNoPairedRegionThatHasNotReplacedPresentPeer(String option) {
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", new UUID(0, 4));
+
+        FakeCluster.Result result = cluster.runCommand("region pair --replace", option);
+
+        assertThat(cluster.north.listRequests("/v1/region/pair")).isEmpty();
+        assertThat(result.exitCode()).isNotEqualTo(ExitCode.DONE);
+        assertThat(result.stderr()).contains("may have been replaced itself");
     }
 
     @ParameterizedTest
@@ -105,7 +118,8 @@ class RegionIdentityTest {
         assertThat(cluster.north.listRequests("/v1/nodes/node-4/drain")).isEmpty();
     }
 
-    private static void setIdentity(FakeNode node, String name, UUID id, UUID peerId, String version) {
+    private static void setIdentity(
+            FakeNode node, String name, UUID id, UUID peerId, String version, UUID... predecessorIds) {
         node.setHandler(
                 "/v1/region",
                 _ -> new RegionView(
@@ -117,6 +131,7 @@ class RegionIdentityTest {
                         null,
                         List.of(),
                         peerId,
+                        List.of(predecessorIds),
                         version));
     }
 }

@@ -8,6 +8,7 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.RegionView;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -73,6 +75,7 @@ class RegionLossIT {
 
     @Test
     void adoptsEmptyReplacementRegion() throws Exception {
+        UUID lostId = readRegion(NORTH).regionId();
         runOnStoppedRegion(NORTH, "rm -r \"$1\"");
         cluster.runCustody("region", "pair").assertExitCode(1);
         awaitCondition("the old peer is unreachable")
@@ -89,6 +92,13 @@ class RegionLossIT {
 
         operator.assertNotFlagged();
         assertStandbyContent(NORTH, OLD_CONTENT);
+        awaitCondition("the replacement has learnt its predecessor")
+                .untilAsserted(
+                        () -> assertThat(readRegion(NORTH).predecessorIds()).containsExactly(lostId));
+    }
+
+    private RegionView readRegion(String region) {
+        return cluster.getLocalCluster().createClient().getRegion(region).getRegion();
     }
 
     private void rollBackRegionPastNewContent(String region) throws Exception {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param apiAddresses the HOST:PORT of each node's API
  * @param peerRegion like {@code issuesOddEpochs}, null until the region is paired
  * @param peerApiAddresses the peer's {@code apiAddresses} when it was last heard
+ * @param predecessorIds the regions that the peer had replaced when it was last heard; null before 0.3.0
  * @param version the answering node's release; null before 0.3.0
  */
 public record RegionView(
@@ -23,4 +24,5 @@ public record RegionView(
         @Nullable Boolean issuesOddEpochs,
         List<String> peerApiAddresses,
         @Nullable UUID peerRegionId,
+        @Nullable List<UUID> predecessorIds,
         @Nullable String version) {}
