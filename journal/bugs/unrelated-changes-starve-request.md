@@ -7,11 +7,12 @@
   superseded only through the cells of its `ChangeScope`. Its write is still conditional on the count, but the node checks the table again and repeats it.
   A submission that fails supersedes its own copies.
 - **Rejected.** Reusing the slow step's result in the repeat leaves the round trip in the window. A second count for applies still lets small ones starve a large one.
-- **Cost.** Each change reads and writes 5 KiB by compare-and-set. A constant stream of related changes to the same groups, or to one in the same bucket, can still
-  delay a request until the command times out, having changed nothing.
+- **Cost.** Each change reads and writes up to 17 KiB by compare-and-set. A request is repeated if its own groups, or more than 1,024 others, change during it. If that
+  happens in every attempt, the command times out, having changed nothing.
 - **Regression.** An independent, model-run test showed that an apply then no longer superseded a resync or a release, which undid it. Any change of its groups now
   supersedes every job but a takeover (`laterApplySupersedesJobThatGivesUpCustody`).
-- **Open.** The same test starved an apply of 300 groups with 45 to 100 changes a second, because its names occupy most buckets (`applyOfOtherGroupDoesNotSupersedeLargeApply`,
-  expected to fail). By reading, a large job and its cancellation are exposed likewise. Not tried: a bounded list of the latest changes with exact names.
-- **Tests.** `ChangeRequestsTest.isSupersededOnlyByRelatedChange`, `storesTakeoverThatUnrelatedChangeOvertakes`, `appliesFileThatUnrelatedChangeOvertakes` and
+- **Second fix.** The same test starved an apply of 300 groups with 45 to 100 changes a second, because its names occupied most buckets. The 1,024 keys that changed last
+  now have an entry each, under a 56-bit hash. Only an evicted entry goes to its bucket, so no change is ever forgotten. An entry for every group would take over 100 KiB.
+- **Tests.** `ChangeTableTest`; `ChangeRequestsTest.isSupersededOnlyByRelatedChange`, `storesTakeoverThatUnrelatedChangeOvertakes`, `appliesFileThatUnrelatedChangeOvertakes`,
+  `applyOfOtherGroupDoesNotSupersedeLargeApply` and
   `failedSubmissionSupersedesItsCopy`.

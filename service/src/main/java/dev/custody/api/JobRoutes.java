@@ -12,6 +12,7 @@ import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.PlanRow;
+import dev.custody.control.ChangeScope;
 import dev.custody.control.Region;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
@@ -147,7 +148,13 @@ final class JobRoutes {
 
     private JobView cancelJob(ApiCall call) {
         call.checkEmptyBody();
-        Job job = createSubmitter(call).cancelJob(getJob(call.getPathParameter("request_id")));
+        String requestId = call.getPathParameter("request_id");
+        JobRequests.checkRequestId(requestId);
+        if (store.findJob(requestId) == null) {
+            // A paused node may hold the submission. It is either superseded now, or stored before the next read.
+            call.beginChange(ChangeScope.createForJobId(requestId));
+        }
+        Job job = createSubmitter(call).cancelJob(getJob(requestId));
         return JobViews.describeJob(region.getName(), job, false);
     }
 

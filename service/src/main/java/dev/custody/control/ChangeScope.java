@@ -21,13 +21,13 @@ public record ChangeScope(
         Set<Kind> supersedingKinds,
         List<String> names,
         @Nullable String jobId) {
-    /** The order is that of the rows of a {@link ChangeTable}. */
+    /** The ordinals are stored in the keys of a {@link ChangeTable}. */
     public enum Kind {
         CUSTODY,
         SPEC,
         OTHER_JOB,
         REGION,
-        /** The row of job IDs. */
+        /** Its names are job IDs. */
         SAME_JOB
     }
 
@@ -37,6 +37,11 @@ public record ChangeScope(
 
     public static ChangeScope createForApply(Collection<String> groupNames) {
         return new ChangeScope(Set.of(Kind.SPEC), Set.of(Kind.SPEC, Kind.CUSTODY), List.copyOf(groupNames), null);
+    }
+
+    /** For a request that knows no group of the job, because none is stored. */
+    public static ChangeScope createForJobId(String requestId) {
+        return new ChangeScope(Set.of(), Set.of(), List.of(), requestId);
     }
 
     /** For a job's submission, retry, cancellation and priority. */

@@ -1,26 +1,48 @@
 package dev.custody.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The count of the region's changes and, for each kind and bucket of names, the count that its latest change set. Two
- * names in one bucket only cost a repeat. Immutable.
+ * The count of the region's changes and, for each key, the count that its latest change set. A key is a kind and the hash
+ * of a name. The most recently changed keys have an entry each. Older ones share buckets, where a collision only costs a
+ * repeat. Immutable.
  */
 public final class ChangeTable {
-    private static final int BUCKET_COUNT = 256;
-    private static final int TABLE_BYTES = ChangeScope.Kind.values().length * BUCKET_COUNT * Integer.BYTES;
+    private static final int KIND_COUNT = ChangeScope.Kind.values().length;
+
+    /** A multiple of {@code KIND_COUNT}, so that no two kinds share a bucket. */
+    private static final int BUCKET_COUNT = KIND_COUNT * 256;
+
+    private static final int BUCKET_TABLE_BYTES = BUCKET_COUNT * Integer.BYTES;
+    private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** Every change rewrites the whole table. */
+    private static final int MAX_ENTRY_COUNT = 1024;
 
     private final int count;
-    private final ByteBuffer cells;
+    private final ByteBuffer buckets;
+
+    /** Oldest first. */
+    private final SequencedMap<Long, Integer> countsByKey = new LinkedHashMap<>();
 
     /** {@code encodedCells} is empty before the first change. */
     public ChangeTable(int count, byte[] encodedCells) {
         this.count = count;
-        cells = ByteBuffer.wrap(Arrays.copyOf(encodedCells, TABLE_BYTES));
+        buckets = ByteBuffer.wrap(Arrays.copyOf(encodedCells, BUCKET_TABLE_BYTES));
+        ByteBuffer entries = ByteBuffer.wrap(encodedCells).position(Math.min(BUCKET_TABLE_BYTES, encodedCells.length));
+        while (entries.hasRemaining()) {
+            countsByKey.put(entries.getLong(), entries.getInt());
+        }
     }
 
     public int getCount() {
@@ -30,28 +52,49 @@ public final class ChangeTable {
     /** A {@code requestCount} above the table's was read before a region recovery, and says nothing. */
     public boolean supersedesRequest(ChangeScope scope, int requestCount) {
         return requestCount > count
-                || streamOffsets(scope.supersedingKinds(), scope)
-                        .anyMatch(offset -> cells.getInt(offset) > requestCount);
+                || streamKeys(scope.supersedingKinds(), scope)
+                        .anyMatch(key ->
+                                countsByKey.getOrDefault(key, buckets.getInt(computeBucketOffset(key))) > requestCount);
     }
 
     public ChangeTable recordChange(ChangeScope scope) {
-        var next = new ChangeTable(count + 1, cells.array());
-        streamOffsets(scope.kinds(), scope).forEach(offset -> next.cells.putInt(offset, next.count));
+        var next = new ChangeTable(count + 1, encodeCells());
+        streamKeys(scope.kinds(), scope).forEach(key -> next.countsByKey.putLast(key, next.count));
+        // Entries leave in the order of their counts, so a bucket's count never falls.
+        while (next.countsByKey.size() > MAX_ENTRY_COUNT) {
+            Map.Entry<Long, Integer> oldest = next.countsByKey.pollFirstEntry();
+            next.buckets.putInt(computeBucketOffset(oldest.getKey()), oldest.getValue());
+        }
         return next;
     }
 
     byte[] encodeCells() {
-        return cells.array().clone();
+        ByteBuffer cells = ByteBuffer.allocate(BUCKET_TABLE_BYTES + countsByKey.size() * ENTRY_BYTES)
+                .put(buckets.array());
+        countsByKey.forEach((key, changeCount) -> cells.putLong(key).putInt(changeCount));
+        return cells.array();
     }
 
-    private static IntStream streamOffsets(Set<ChangeScope.Kind> kinds, ChangeScope scope) {
-        return IntStream.concat(
-                kinds.stream().flatMapToInt(kind -> scope.names().stream().mapToInt(name -> computeOffset(kind, name))),
-                Stream.ofNullable(scope.jobId()).mapToInt(jobId -> computeOffset(ChangeScope.Kind.SAME_JOB, jobId)));
+    private static LongStream streamKeys(Set<ChangeScope.Kind> kinds, ChangeScope scope) {
+        return LongStream.concat(
+                scope.names().stream()
+                        .mapToLong(ChangeTable::hashName)
+                        .flatMap(hash -> kinds.stream().mapToLong(kind -> computeKey(kind, hash))),
+                Stream.ofNullable(scope.jobId())
+                        .mapToLong(jobId -> computeKey(ChangeScope.Kind.SAME_JOB, hashName(jobId))));
+    }
+
+    /** Returns 56 bits of the name's MD5. The top byte of that half has the UUID's variant. */
+    private static long hashName(String name) {
+        return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getLeastSignificantBits() & (-1L >>> Byte.SIZE);
     }
 
     @SuppressWarnings("EnumOrdinal")
-    private static int computeOffset(ChangeScope.Kind kind, String name) {
-        return Integer.BYTES * (kind.ordinal() * BUCKET_COUNT + Math.floorMod(name.hashCode(), BUCKET_COUNT));
+    private static long computeKey(ChangeScope.Kind kind, long nameHash) {
+        return nameHash * KIND_COUNT + kind.ordinal();
+    }
+
+    private static int computeBucketOffset(long key) {
+        return Integer.BYTES * Math.floorMod(key, BUCKET_COUNT);
     }
 }

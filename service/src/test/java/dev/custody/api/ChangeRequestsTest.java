@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What holds for every route that changes something: its dry runs, and its place among other changes. */
 class ChangeRequestsTest {
@@ -109,7 +108,6 @@ class ChangeRequestsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the names of a large request occupy most buckets", withExceptions = AssertionError.class)
     void applyOfOtherGroupDoesNotSupersedeLargeApply() {
         List<String> groupNames =
                 IntStream.range(0, 4_000).mapToObj(index -> "group-" + index).toList();
@@ -137,6 +135,17 @@ class ChangeRequestsTest {
         api.region.getGroup("a").split = true;
 
         api.expectError("POST", "/v1/jobs", body, ApiError.Code.SUPERSEDED);
+    }
+
+    @Test
+    void cancellationOfUnknownJobSupersedesItsSubmission() {
+        setCurrentCount();
+        api.expectError("POST", "/v1/jobs/r2/cancel", "", ApiError.Code.UNKNOWN_JOB);
+
+        api.expectError("POST", "/v1/jobs", RESYNC.replace("r1", "r2"), ApiError.Code.SUPERSEDED);
+
+        assertThat(api.jobStore.findJob("r2")).isNull();
+        api.post("/v1/jobs", RESYNC.replace("r1", "r3"), JobView.class);
     }
 
     @Test

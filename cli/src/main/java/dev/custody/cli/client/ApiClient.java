@@ -212,6 +212,11 @@ public final class ApiClient {
         return retryDuringElection(() -> findResource(formatJobPath(requestId), JobView.class));
     }
 
+    /** Like {@link #findJob}, but cancels a job that is not stored, so that a paused node cannot store it later. */
+    public Optional<JobView> findOrFenceJob(String requestId) {
+        return findJob(requestId).or(() -> findResponse(() -> cancelJob(requestId)));
+    }
+
     /** Returns why the region lacks the job, if it had it and has deleted it. */
     Optional<String> findJobExpiry(String requestId) {
         try {
@@ -275,8 +280,12 @@ public final class ApiClient {
     }
 
     private <T> Optional<T> findResource(String path, Class<T> responseType) {
+        return findResponse(() -> sendRequest(path, null, responseType));
+    }
+
+    private static <T> Optional<T> findResponse(Supplier<T> request) {
         try {
-            return Optional.of(sendRequest(path, null, responseType));
+            return Optional.of(request.get());
         } catch (ApiException exception) {
             if (exception.getCode() == ApiError.Code.UNKNOWN_GROUP
                     || exception.getCode() == ApiError.Code.UNKNOWN_BACKUP

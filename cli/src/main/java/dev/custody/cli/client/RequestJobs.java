@@ -37,13 +37,22 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
             JobAction.COPY_BACKUP,
             JobAction.DELETE_BACKUP);
 
+    /** Asks one region for its job. */
+    public interface Lookup {
+        Optional<JobView> findJob(ApiClient region, String requestId);
+    }
+
     /** Throws an {@link ApiException} if no region that answers has a part. */
     public static RequestJobs findJobs(ClusterClient cluster, String requestId) {
-        RegionResponses<Optional<JobView>> answers = cluster.queryRegions(region -> region.findJob(requestId));
+        return findJobs(cluster, requestId, ApiClient::findJob);
+    }
+
+    public static RequestJobs findJobs(ClusterClient cluster, String requestId, Lookup lookup) {
+        RegionResponses<Optional<JobView>> answers = cluster.queryRegions(region -> lookup.findJob(region, requestId));
         List<JobView> jobs =
                 answers.responses().values().stream().flatMap(Optional::stream).toList();
         if (jobs.isEmpty()) {
-            List<JobView> takeovers = findPlanTakeovers(cluster.restrictToAnsweredRegions(answers), requestId);
+            List<JobView> takeovers = findPlanTakeovers(cluster.restrictToAnsweredRegions(answers), requestId, lookup);
             if (takeovers.isEmpty()) {
                 throw answers.createNotFoundError(ApiError.Code.NOT_FOUND, "job " + requestId);
             }
@@ -69,11 +78,15 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
 
     /** Returns the jobs that raise the survivors' epochs for the plan with {@code requestId}. */
     public static List<JobView> findPlanTakeovers(ClusterClient cluster, String requestId) {
+        return findPlanTakeovers(cluster, requestId, ApiClient::findJob);
+    }
+
+    private static List<JobView> findPlanTakeovers(ClusterClient cluster, String requestId, Lookup lookup) {
         String takeoverRequestId = requestId + PlanRow.TAKEOVER_SUFFIX;
         if (!Names.isValidId(takeoverRequestId)) {
             return List.of();
         }
-        return cluster.queryRegions(region -> region.findJob(takeoverRequestId)).responses().values().stream()
+        return cluster.queryRegions(region -> lookup.findJob(region, takeoverRequestId)).responses().values().stream()
                 .flatMap(Optional::stream)
                 .filter(job -> job.planGroupCount() != null)
                 .toList();

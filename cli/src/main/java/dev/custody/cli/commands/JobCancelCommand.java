@@ -3,6 +3,7 @@ package dev.custody.cli.commands;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RequestJobs;
 import java.util.List;
@@ -19,7 +20,8 @@ final class JobCancelCommand extends ClusterCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        RequestJobs jobs = jobReference.findJobs(cluster, output);
+        RequestJobs jobs = jobReference.findJobs(
+                cluster, output, changeOptions.dryRun ? ApiClient::findJob : ApiClient::findOrFenceJob);
         JobView job = jobs.mergeParts();
         if (jobs.mayHaveSilentPart()) {
             reportIncomplete("nothing is cancelled in the region that did not answer");

@@ -6,6 +6,7 @@ import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RequestJobs;
 import picocli.CommandLine.Mixin;
@@ -24,7 +25,11 @@ final class JobReference {
     }
 
     RequestJobs findJobs(ClusterClient cluster, Output output) {
-        RequestJobs jobs = RequestJobs.findJobs(restrictClient(cluster), requestId);
+        return findJobs(cluster, output, ApiClient::findJob);
+    }
+
+    RequestJobs findJobs(ClusterClient cluster, Output output, RequestJobs.Lookup lookup) {
+        RequestJobs jobs = RequestJobs.findJobs(restrictClient(cluster), requestId, lookup);
         if (jobs.parts().stream().map(JobView::action).distinct().count() > 1) {
             throw new CommandException(
                     ExitCode.USAGE,

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.PlanRow;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.FakeNode;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.io.IOException;
@@ -91,6 +93,29 @@ class JobWatchAndCancelTest {
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
         assertThat(result.stderr()).contains("has already finished");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--yes, 1", "--dry-run, 0"})
+    void fencesSubmissionsThatNoRegionHasStored(String option, int expectedCancelCount) {
+        FakeCluster.Result result = cluster.runCommand("job cancel", REQUEST_ID, option);
+
+        assertThat(result.stderr()).contains("not found");
+        for (FakeNode node : List.of(cluster.north, cluster.south)) {
+            assertThat(node.listRequests(CANCEL_PATH)).hasSize(expectedCancelCount);
+            assertThat(node.listRequests(JOB_PATH + PlanRow.TAKEOVER_SUFFIX + "/cancel"))
+                    .hasSize(expectedCancelCount);
+        }
+    }
+
+    @Test
+    void fencesPartThatOneRegionHasNotStored() {
+        cluster.north.setHandler(JOB_PATH, _ -> describeJob(Outcome.DONE));
+        cluster.north.setHandler(CANCEL_PATH, _ -> describeJob(Outcome.DONE));
+
+        assertThat(cluster.runCommand("job cancel", REQUEST_ID).exitCode()).isEqualTo(ExitCode.DONE);
+
+        assertThat(cluster.south.listRequests(CANCEL_PATH)).hasSize(1);
     }
 
     @Test

@@ -141,7 +141,7 @@ public final class JobSubmitter {
 
     private Job createJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
         try {
-            JobDefinition definition = resolveOrFenceCopies(requestId, parameters, resolveDefinition);
+            JobDefinition definition = resolveOrFenceCopies(requestId, resolveDefinition);
             for (int writeCount = 0; writeCount < MAX_APPEND_COUNT; writeCount++) {
                 store.createJob(definition, beginChange.apply(deriveScope(definition)));
                 Job job = findMatchingJob(requestId, parameters);
@@ -161,12 +161,11 @@ public final class JobSubmitter {
     }
 
     /** A submission that fails supersedes its own copies, which could select groups later. */
-    private JobDefinition resolveOrFenceCopies(
-            String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
+    private JobDefinition resolveOrFenceCopies(String requestId, Supplier<JobDefinition> resolveDefinition) {
         try {
             return resolveDefinition.get();
         } catch (RuntimeException exception) {
-            var _ = beginChange.apply(ChangeScope.createForJob(requestId, parameters.action(), Stream.empty()));
+            var _ = beginChange.apply(ChangeScope.createForJobId(requestId));
             throw exception;
         }
     }
