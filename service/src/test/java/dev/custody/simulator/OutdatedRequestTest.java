@@ -1,14 +1,18 @@
 package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +58,26 @@ class OutdatedRequestTest {
         assertThat(applySpec(new GroupRequest.ApplySpec(detail.spec(), false, detail.logIndex(), false)))
                 .isEqualTo(Outcome.REFUSED);
         assertThat(pair.north.awaitStatus(GROUP_NAME).deleted()).isTrue();
+    }
+
+    @Test
+    void acceptsOnlyUnchangedSpecDuringStandDown() {
+        pair.awaitMirrored();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.link.setDropFilter(message ->
+                message instanceof CustodyQuery query && query.report().record().atFork());
+        pair.south.operator().submitJob(JobAction.RESEED, false, pair.south.awaitStatus(GROUP_NAME));
+        pair.awaitStatus(pair.south, status -> status.protection() == Protection.RESYNCING);
+        GroupReply.Detail detail = pair.south.awaitDetail(GROUP_NAME);
+
+        assertThat(Stream.of(setPriority(detail.spec(), 1), detail.spec())
+                        .map(spec -> new GroupRequest.ApplySpec(spec, false, detail.logIndex(), false))
+                        .map(request ->
+                                pair.south.awaitReply(GROUP_NAME, request).result()))
+                .extracting(CommandResult::outcome, CommandResult::reason)
+                .containsExactly(
+                        tuple(Outcome.REFUSED, RefusalReason.STAND_DOWN_IN_PROGRESS), tuple(Outcome.DONE, null));
     }
 
     @ParameterizedTest

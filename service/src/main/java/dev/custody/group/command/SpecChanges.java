@@ -144,18 +144,15 @@ public final class SpecChanges {
             }
             return CommandResults.createDone("created", firstEpoch);
         }
-        Refusal refusal = context.getRules().checkActive(custody);
-        if (refusal != null) {
-            return CommandResults.createRefused(refusal, epoch, null);
-        }
-        Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
-        if (layout.spec().equals(spec)) {
+        // An apply does not check an unchanged group beforehand, so a stand-down in progress must not refuse it.
+        if (custody.current().isActive() && getActiveSpec().equals(spec)) {
             if (!dryRun && request.readLogIndex() != null) {
                 context.propose(new GroupCommand.ConfirmSpec());
             }
             return CommandResults.createDone("unchanged", epoch);
         }
-        refusal = checkDisksKept(layout.spec(), spec);
+        Refusal refusal = context.getRules().checkActive(custody);
+        refusal = refusal != null ? refusal : checkDisksKept(getActiveSpec(), spec);
         refusal = refusal != null ? refusal : new StateLimits(context).checkNewSpec(spec);
         if (refusal != null) {
             return CommandResults.createRefused(refusal, epoch, null);
@@ -164,6 +161,11 @@ public final class SpecChanges {
             context.propose(new GroupCommand.ChangeSpec(spec, timeMillis));
         }
         return CommandResults.createDone("changed", epoch);
+    }
+
+    private GroupSpec getActiveSpec() {
+        return requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec")
+                .spec();
     }
 
     /** A resent request finds its own change, and is answered as unchanged. */
