@@ -80,9 +80,9 @@ public final class Names {
         return jobRequestId + ROW_SEPARATOR + "servers";
     }
 
-    /** Reverses {@link #formatRowRequestId} and {@link #formatServerFailureId}, and returns any other ID unchanged. */
+    /** Removes the suffix of a row, of a server failure, or of an ID that a group has derived. Any other ID is unchanged. */
     public static String parseJobRequestId(String requestId) {
-        return requestId.split(ROW_SEPARATOR, 2)[0];
+        return requestId.split("[/" + ROW_SEPARATOR + "]", 2)[0];
     }
 
     /** Formats {@code GROUP.eEPOCH-RANDOM}, from which {@link #findGroupOfBackup} recovers the group. */

@@ -8,11 +8,13 @@ import static dev.custody.simulator.BackupFixture.findLabel;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -135,6 +137,26 @@ final class BackupLifecycleTest {
         assertThat(fixture.south.awaitDetail(GROUP_NAME).backups())
                 .extracting(Backup::differingBytes)
                 .doesNotContainNull();
+    }
+
+    @Test
+    void auditsRestoreUnderOwnNameWithRequestIdOfItsJob() {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        Site south = fixture.south;
+        String finalStateId =
+                completeJob(south, JobAction.DELETE_GROUP, JobTarget.NONE).backupId();
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        completeJob(south, JobAction.RESTORE_AS_GROUP, new JobTarget(finalStateId, GROUP_NAME, false));
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(south.region().listAuditEvents(GROUP_NAME))
+                .filteredOn(event -> event.action().equals("restore_as_group"))
+                .hasSizeGreaterThan(1)
+                .extracting(AuditEvent::requestId)
+                .isSubsetOf(south.operator().listJobs().stream()
+                        .map(Job::getRequestId)
+                        .toList());
     }
 
     @Test

@@ -68,7 +68,7 @@ record Site(
     void checkAuditTrail(String groupName) {
         Set<String> expected = awaitDetail(groupName).history().stream()
                 .filter(event -> !event.requestId().isEmpty())
-                .map(event -> event.action() + " " + event.requestId())
+                .map(event -> event.action() + " " + event.requestId().split("/", 2)[0])
                 .collect(Collectors.toSet());
         scheduler.runUntil(
                 "the audit trail of %s in %s holds %s".formatted(groupName, region.getName(), expected),
