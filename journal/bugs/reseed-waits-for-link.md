@@ -7,3 +7,6 @@
 - **Failed attempt.** With no wait at all, the sender still reported `protected` just after the job was done, and three tests that wait for that went on too early.
 - **Cost.** `backup delete` of that backup is refused with `peer_unreachable` during a cut, until the full copy has arrived or the region takes over.
 - **Tests.** `ReseedTest`: `completesWithoutTheLinkAndKeepsWhatTheSenderCountsAsMirrored`, `senderStopsClaimingLagBeforeTheBackupIsDeleted`.
+- **A test that depended on timing.** `senderStopsClaimingLagBeforeStandbyIsErased` failed in 2 of 400 seeds of one build, which looked like an understated lag. In both, the new copy had completed before the cut,
+  and a takeover found every write in a snapshot, so the lag of 0 was true. The test now drops the copy's chunks, and passed with 1,000 seeds. `takeoverFindsWhatTheSenderClaimsAfterACutAtAnyStep` checks the claim itself;
+  with 1,000 cut times, a takeover found the data for all 687 claims.

@@ -12,6 +12,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,8 @@ class ReseedTest {
     void senderStopsClaimingLagBeforeStandbyIsErased() {
         pair.writeBytes(pair.north, 4096);
         pair.awaitMirrored();
+        // The new copy could otherwise complete before the cut, and make a lag of 0 true.
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
         pair.south.operator().submitJob(JobAction.RESEED, false, pair.south.awaitStatus(PairFixture.GROUP_NAME));
         while (pair.south.awaitDetail(PairFixture.GROUP_NAME).backups().isEmpty()) {
             assertThat(pair.south.operator().isIdle())
@@ -34,6 +37,30 @@ class ReseedTest {
         assertThat(pair.awaitStatus(pair.north, status -> status.protection() == Protection.PEER_UNREACHABLE)
                         .lagSeconds())
                 .isNull();
+    }
+
+    @Test
+    void takeoverFindsWhatTheSenderClaimsAfterACutAtAnyStep() {
+        int claimCount = 0;
+        for (int cutDelayMillis = 0; cutDelayMillis < 160; cutDelayMillis += 4) {
+            var seededPair = new PairFixture(cutDelayMillis, GroupOracle.DISK_BYTES);
+            Site south = seededPair.south;
+            seededPair.writeBytes(seededPair.north, 4096);
+            seededPair.awaitMirrored();
+            south.operator().submitJob(JobAction.RESEED, false, south.awaitStatus(PairFixture.GROUP_NAME));
+            seededPair.scheduler.runFor(Duration.ofMillis(cutDelayMillis));
+            seededPair.cutLink();
+            south.awaitJobs();
+
+            if (seededPair.north.awaitStatus(PairFixture.GROUP_NAME).lagSeconds() != null) {
+                claimCount++;
+                south.forceTakeover(PairFixture.GROUP_NAME);
+                assertThat(south.readImage(PairFixture.GROUP_NAME, null))
+                        .as("disks after cutDelayMillis=%d", cutDelayMillis)
+                        .isEqualTo(seededPair.north.readImage(PairFixture.GROUP_NAME, null));
+            }
+        }
+        assertThat(claimCount).isPositive();
     }
 
     @Test
