@@ -41,7 +41,7 @@ final class GroupReplica implements StateMachine {
         this.groupId = groupId;
         this.layers = layers;
         this.state = GroupState.decode(encodedState);
-        this.writeTimes = new WriteTimes(shard.context().loop(), state.getChain());
+        this.writeTimes = new WriteTimes(shard.context().loop(), state);
         this.arrivalTimes = new ArrivalTimes(shard.context().loop());
         this.shard = shard;
         recordSize(encodedState);

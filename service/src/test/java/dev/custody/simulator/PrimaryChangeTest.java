@@ -1,10 +1,15 @@
 package dev.custody.simulator;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.WriteRestriction;
+import java.time.Duration;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.simulation.CatalogStore;
@@ -14,7 +19,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** A dispatched attempt is interrupted by the failure of its primary, but not by a planned change of primary. */
+/** A dispatched attempt is interrupted by the failure of its primary, but not by a planned change. Neither inflates the lag. */
 class PrimaryChangeTest {
     private static final UUID GROUP_ID = Names.deriveGroupId(GROUP_NAME);
 
@@ -40,6 +45,37 @@ class PrimaryChangeTest {
         handOverPrimary();
 
         assertThat(sendRelease()).isEqualTo(Outcome.INTERRUPTED);
+    }
+
+    @Test
+    void newPrimaryReportsTheLagOfAHeldGroupWithinTheRpo() {
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(55));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(45));
+
+        pair.findPrimary(pair.north).crash();
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).lagSeconds()).isBetween(55.0, 60.0);
+    }
+
+    @Test
+    void newPrimaryReportsTheLagOfWritesFromBeforeTheHold() {
+        pair.cutLink();
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(100));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
+        var strictSpec = new GroupSpec(
+                GROUP_NAME, 5, 60_000, GroupSpec.RpoPolicy.STRICT, spec.labels(), spec.servers(), null, true);
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(strictSpec, false));
+        pair.scheduler.runFor(Duration.ofSeconds(50));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.HELD);
+
+        pair.findPrimary(pair.north).crash();
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).lagSeconds()).isBetween(100.0, 105.0);
     }
 
     /** Changes the preferred primary, as the rebalancer does, and waits until that node serves. */

@@ -73,8 +73,8 @@ public final class GroupMirror {
 
     private boolean hasLoggedWriteAges;
 
-    /** No write was acknowledged after this monotonic time. An earlier primary's are bounded by this one's start. */
-    private long newestWriteMillis;
+    /** The monotonic time of this primary's last acknowledgement of a write. */
+    private @Nullable Long newestWriteMillis;
 
     public GroupMirror(
             PrimaryContext context,
@@ -108,7 +108,6 @@ public final class GroupMirror {
         this.forkCheck = new ForkCheck(context, channel);
         this.rules = new ProtectionRules(context, this);
         this.completeness = new StandbyCompleteness(context);
-        this.newestWriteMillis = startMillis;
     }
 
     /** See {@link PrimaryTicker#computeResumeMillis}. */
@@ -314,12 +313,16 @@ public final class GroupMirror {
 
     /** From the oldest acknowledged write that the standby lacks to the newest one; 0 only if it lacks none. */
     public @Nullable Double computeLagSeconds() {
-        return measureSecondsUntil(newestWriteMillis);
+        // An earlier primary's acknowledgements ended before this one's start, and at the RPO if it held writes.
+        return toSecondsIfKnown(
+                newestWriteMillis != null
+                        ? writeTimes.measureFromOldestWrite(newestWriteMillis)
+                        : Math.min(writeTimes.measureFromOldestWrite(startMillis), writeTimes.computeMaxHeldLagMillis()));
     }
 
     /** From the oldest acknowledged write that the standby lacks to now; 0 only if it lacks none. */
     public @Nullable Double computeAgeSeconds() {
-        return measureSecondsUntil(context.getLoop().getMonotonicMillis());
+        return toSecondsIfKnown(measureAgeMillis());
     }
 
     /** Like {@link #computeProtection}, but a new primary does not call its peer unreachable before it could have answered. */
@@ -382,10 +385,9 @@ public final class GroupMirror {
      * Returns null if the time is unknown. A standby does not know it, and write times are not kept from before the oldest
      * retained snapshot. Until the peer follows this region's custody, there is no standby of which 0 could be true.
      */
-    private @Nullable Double measureSecondsUntil(long endMillis) {
+    private @Nullable Double toSecondsIfKnown(long millis) {
         GroupState state = context.getCommitted();
         RegionCustody custody = state.getCustody();
-        long millis = writeTimes.measureFromOldestWrite(endMillis);
         boolean isKnown = !custody.current().isStandby()
                 && isAgeKnown()
                 && state.findLikelyFork() != null

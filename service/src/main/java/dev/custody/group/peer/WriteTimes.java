@@ -1,6 +1,8 @@
 package dev.custody.group.peer;
 
 import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.runtime.EventLoop;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ public final class WriteTimes {
     }
 
     private final EventLoop loop;
+    private final GroupState state;
     private final SnapshotChain chain;
     private final Map<Long, FirstWrite> firstWritesByLayerId = new HashMap<>();
 
@@ -37,9 +40,15 @@ public final class WriteTimes {
 
     private boolean isHeadWritten;
 
-    public WriteTimes(EventLoop loop, SnapshotChain chain) {
+    /** The RPO that no acknowledgement has exceeded since {@code holdStartMillis}; null while writes are not held at it. */
+    private @Nullable Long heldRpoMillis;
+
+    private long holdStartMillis;
+
+    public WriteTimes(EventLoop loop, GroupState state) {
         this.loop = loop;
-        this.chain = chain;
+        this.state = state;
+        this.chain = state.getChain();
         recordChain(null);
     }
 
@@ -69,6 +78,18 @@ public final class WriteTimes {
         oldestWrite = firstWritesByLayerId.values().stream()
                 .reduce(FirstWrite::mergeWith)
                 .orElse(null);
+        Layout layout = chain.getLayout();
+        // A drill has no peer, and holds no write whatever its policy.
+        Long rpoMillis = layout != null && state.holdsObjective() && state.getCustody().peer() != null ? layout.spec().rpoMillis() : null;
+        if (!Objects.equals(rpoMillis, heldRpoMillis)) {
+            heldRpoMillis = rpoMillis;
+            holdStartMillis = loop.getMonotonicMillis();
+        }
+    }
+
+    /** Returns an upper bound on the lag that any primary's acknowledgements have caused. */
+    long computeMaxHeldLagMillis() {
+        return heldRpoMillis == null ? Long.MAX_VALUE : Math.max(heldRpoMillis, measureFromOldestWrite(holdStartMillis));
     }
 
     /** Takes the primary's {@link #describeAges}. An age only rises. An entry without {@code arrivalMillis} ends no estimate. */
