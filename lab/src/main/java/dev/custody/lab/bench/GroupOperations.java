@@ -15,7 +15,6 @@ import dev.custody.cli.client.MergedGroup;
 import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
-import dev.custody.model.RefusalReason;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,8 +24,6 @@ import java.util.function.Predicate;
 
 /** The API operations that benchmarks share. Each throws unless it succeeds for every group within {@code timeout}. */
 public record GroupOperations(ClusterClient client, Duration timeout, Consumer<String> warningListener) {
-    private static final int MAX_ATTEMPT_COUNT = 5;
-
     /** Only the keys that every version accepts, because a benchmark may measure an older build, which refuses others. */
     record BasicJobRequest(String requestId, JobAction action, GroupSelection groups, boolean force, int attempt) {}
 
@@ -59,22 +56,12 @@ public record GroupOperations(ClusterClient client, Duration timeout, Consumer<S
         runJob(UUID.randomUUID().toString(), action, region, selection, force);
     }
 
-    /** Like an operator, it repeats a request that was refused only because the peer did not answer in time. */
     public void runJob(String requestId, JobAction action, String region, GroupSelection selection, boolean force)
             throws IOException {
-        for (int attempt = 1; ; attempt++) {
-            List<JobView.Result> failures =
-                    runAttempt(region, new BasicJobRequest(requestId, action, selection, force, attempt));
-            if (failures.isEmpty()) {
-                return;
-            }
-            String problem = "action=%s in region=%s is not done for %d groups after attempt=%d; the first is %s"
-                    .formatted(action, region, failures.size(), attempt, failures.getFirst());
-            if (attempt == MAX_ATTEMPT_COUNT
-                    || failures.stream().anyMatch(result -> result.reason() != RefusalReason.PEER_UNREACHABLE)) {
-                throw new IOException(problem);
-            }
-            warningListener.accept(problem);
+        List<JobView.Result> failures = runAttempt(region, new BasicJobRequest(requestId, action, selection, force, 1));
+        if (!failures.isEmpty()) {
+            throw new IOException("action=%s in region=%s is not done for %d groups; the first is %s"
+                    .formatted(action, region, failures.size(), failures.getFirst()));
         }
     }
 
