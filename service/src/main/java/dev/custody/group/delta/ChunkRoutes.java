@@ -125,10 +125,12 @@ final class ChunkRoutes {
         node.stripes.recordReceipt(getStripeIndex(routeIndex), byteCount);
     }
 
+    /** Idle nodes have equal loads, and take turns. */
     private EntryNode chooseNode() {
         return activeNodes.stream()
                 .min(Comparator.comparing((EntryNode node) -> node.stripes.getAvailableBytes() <= 0)
-                        .thenComparingDouble(node -> node.computeLoad(loop.getMonotonicMillis())))
+                        .thenComparingDouble(node -> node.computeLoad(loop.getMonotonicMillis()))
+                        .thenComparingLong(node -> node.receipts.getBytes(loop.getMonotonicMillis())))
                 .orElseThrow();
     }
 
