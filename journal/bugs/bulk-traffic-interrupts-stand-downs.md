@@ -1,16 +1,20 @@
-# Bulk traffic to one slow node interrupted stand-downs (H10, partly open)
+# Bulk traffic to one slow node delayed and interrupted stand-downs (H10)
 
 - **Found by** the storm benchmark, and reproduced by an independent, model-run test of lag and status.
-- **Symptom.** With one node of the losing region limited to 8 Mb/s, 90 stand-downs took up to 157 s, or some ended `interrupted`.
-- **Cause.** Heartbeats share the node's inbound queue with mirror and replication data. Its groups rightly changed primary, but that counted as a crash, which ends the attempts in flight.
-  The peer's answers queued there too, for longer than the check waited.
-- **Fix.** The limit on [slow paths](slow-node-filled-link-window.md) shortens the queue. A member that deposes a primary whose own heartbeats still arrive starts a term that continues the
-  attempts, as a handover does. The check [waits longer](resync-refused-after-heal.md).
-- **Rejected.** Flow control that keeps the queue below the failure detector's 2 s: one chunk exceeds that on such a node. An automatic retry: after a crash, a group must wait for the operator.
-- **Open.** While the slow node's heartbeats pass, it stays in sync, and commits and calls wait behind other groups' bulk data for it. Four runs on real processes, on a machine with a load of about 200,
-  had no `interrupted` group, but took 24 to 167 s, and 8 to 39 of 90 groups `failed` because their primary did not answer within 10 s at submission. The code before this fix did not even show the splits within 120 s
-  under that load. A fix needs flow control by delay on replication and on forwarded chunks, which was not attempted. `completesEveryStandDownWhileTheSlowNodeStaysInSync` is expected to fail.
+- **Symptom.** With one node of the losing region limited to 8 Mb/s, 90 stand-downs took up to 168 s, and up to 43 ended `interrupted`, or `failed` because their primary did not answer at submission.
+- **Cause.** The sender limited only the bytes on the link. The standby's fast primaries logged every chunk at once, and up to 16 MiB for each shard and primary then queued for the slow follower.
+  Commits, calls and heartbeats waited behind them, and a stand-down's entries also behind its own branch's chunks. A change of primary for late heartbeats counted as a crash, which ends the attempts in flight.
+- **Fix.** `FollowerWindow` limits a shard's uncommitted chunks for each follower to what commits within 500 ms of its receipt. It starts small, because a burst would precede any measurement. Deltas of protected groups are exempt.
+  A member that deposes a primary whose own heartbeats still arrive continues the attempts. [Slow paths](slow-node-filled-link-window.md) are limited, and the check [waits longer](resync-refused-after-heal.md).
+  The 90 stand-downs now take 8 to 10 s, and no heartbeat is missed.
+- **Failed attempts.**
+  - The last three measures alone removed `interrupted`, but left 8 to 43 `failed` and 24 to 168 s. `completesEveryStandDownBesideBulkTraffic` then passed only by chance.
+  - A fixed target took a slow disk for a queue: a simulated catch-up of 8 MiB beside a follower whose disk operations take up to 2 s needed over 120 s instead of 9 s.
+    With the last sync added to the target it needed 68 s, and with four times the longest recent sync 24 to 36 s.
+- **Rejected, by reasoning only.** An automatic retry: after a crash, a group must wait for the operator. A smaller window in replication: the stand-down would still follow its branch's chunks in the log.
+  One window for all nodes: a transfer to the slow node would hold all of it.
+- **Cost.** Two wire fields. A transfer of an unprotected group, a branch or a copy needs about four commits to reach full speed after 2 s of idleness: 0.1 s more in the simulator, and 20 s beside that slow disk.
 - **Limit.** A primary whose outbound traffic is delayed as well cannot be told from a crashed one, and its attempts are `interrupted`.
-- **Test.** `SlowNodeResyncTest.completesEveryStandDownBesideBulkTraffic`.
+- **Tests.** `SlowNodeResyncTest`, `FollowerShareTest`.
 - **Review of `StormTest`'s fitted limits (T4).** A protected delta on a full link now loses 1.6% to background flows, so the original limit of 5% is back. On busy nodes it loses 1.3 s at 300 MB
   and 1.5 s at 1,200 MB. That limit of 2 s is still fitted, but now also holds for 16 times the size, which shows that background flows take no share of the rate.

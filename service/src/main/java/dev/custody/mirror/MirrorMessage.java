@@ -142,13 +142,19 @@ public sealed interface MirrorMessage extends Message {
         long round();
     }
 
-    /** The chunk that ends at {@code endAddress} has left the link. Only an acknowledgement says that it is stored. */
+    /**
+     * The chunk that ends at {@code endAddress} has left the link. Only an acknowledgement says that it is stored.
+     *
+     * @param syncMillis the longest recent sync among the group's replicas; null from a follower
+     */
     @Wire(11)
     record ChunkReceipt(
             @Wire(1) UUID groupId,
             @Wire(2) UUID targetId,
             @Wire(3) long round,
-            @Wire(4) long endAddress) implements ChunkFeedback {}
+            @Wire(4) long endAddress,
+            @Wire(5) @Nullable Long syncMillis)
+            implements ChunkFeedback {}
 
     /** A chunk could not be decoded, and its repetition must not refer to the base. The acknowledgement of a gap follows. */
     @Wire(60)

@@ -33,6 +33,7 @@ final class Follower implements Role {
     private long matchIndex;
 
     private long durableMatchIndex;
+    private long syncMillis;
     private long commitIndex;
     private long confirmationRound;
     private int ackedPlacementVersion;
@@ -211,7 +212,9 @@ final class Follower implements Role {
     }
 
     private void acknowledgeAfterSync(long index) {
+        long startMillis = context.loop().getMonotonicMillis();
         context.store().sync(replica.getGroupId(), () -> {
+            syncMillis = context.loop().getMonotonicMillis() - startMillis;
             durableMatchIndex = index;
             ackTask.scheduleRun();
             applyTask.scheduleRun();
@@ -229,7 +232,8 @@ final class Follower implements Role {
                 confirmationRound,
                 ackedPlacementVersion,
                 copy.isDamaged(),
-                0);
+                0,
+                syncMillis);
         context.outbox().send(primaryNode, ack);
     }
 

@@ -34,6 +34,7 @@ final class FollowerProgress {
     /** The previous session's copy, which retains the entries after its image until they have all been sent. */
     private @Nullable CopySender finishedCopy;
 
+    private long syncMillis;
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
@@ -63,6 +64,10 @@ final class FollowerProgress {
 
     long getAckedConfirmationRound() {
         return logSender == null ? 0 : logSender.getAckedConfirmationRound();
+    }
+
+    long getSyncMillis() {
+        return syncMillis;
     }
 
     boolean hasReplied() {
@@ -109,6 +114,7 @@ final class FollowerProgress {
             handleRejection(rejection);
         } else if (message instanceof AppendAck ack && logSender != null) {
             damaged |= ack.damaged();
+            syncMillis = ack.syncMillis();
             logSender.recordAck(ack);
         } else if (message instanceof CopyProgress progress && copySender != null) {
             copySender.recordProgress(progress);

@@ -112,6 +112,14 @@ final class FollowerSet {
         return !containsName(requiredMembers, node.name()) && primary.isServing() && hasEnoughIntactMembers();
     }
 
+    long findMaxSyncMillis() {
+        long syncMillis = 0;
+        for (FollowerProgress follower : followers.values()) {
+            syncMillis = Math.max(syncMillis, follower.getSyncMillis());
+        }
+        return syncMillis;
+    }
+
     long findConfirmedRound() {
         return findRequiredMinimum(FollowerProgress::getAckedConfirmationRound);
     }

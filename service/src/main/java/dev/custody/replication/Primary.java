@@ -31,6 +31,7 @@ final class Primary implements Role, ReplicatedLog {
     private final CallbackQueue confirmationCallbacks = new CallbackQueue();
     private long syncRequestedIndex;
     private long durableIndex;
+    private long syncMillis;
     private long commitIndex;
     private long confirmationRound;
     private long requestedConfirmationRound;
@@ -95,6 +96,11 @@ final class Primary implements Role, ReplicatedLog {
     @Override
     public List<String> listEntryNodes() {
         return followers.getBulkReplication().listEntryNodes();
+    }
+
+    @Override
+    public long getMaxSyncMillis() {
+        return Math.max(syncMillis, followers.findMaxSyncMillis());
     }
 
     @Override
@@ -280,7 +286,9 @@ final class Primary implements Role, ReplicatedLog {
         long lastIndex = log.getLastIndex();
         if (lastIndex > syncRequestedIndex) {
             syncRequestedIndex = lastIndex;
+            long startMillis = context.loop().getMonotonicMillis();
             context.store().sync(replica.getGroupId(), () -> {
+                syncMillis = context.loop().getMonotonicMillis() - startMillis;
                 durableIndex = lastIndex;
                 progressTask.scheduleRun();
             });

@@ -41,6 +41,9 @@ public interface ReplicatedLog {
     /** Lists the nodes for a {@link PayloadSharing}: this one, then the followers that take shared payloads now. */
     List<String> listEntryNodes();
 
+    /** Returns the longest among the replicas' last syncs of this group. */
+    long getMaxSyncMillis();
+
     /** Lists the live, undamaged in-sync followers, which can take the primary role. */
     List<String> listSuccessorNodes();
 

@@ -268,6 +268,7 @@ public sealed interface ReplicationMessage extends Message {
      *
      * @param placementVersion the follower deletes its copy only on the evidence of a later version
      * @param heldPayloadCount always 0; it reserves a released field number
+     * @param syncMillis the duration of the follower's last sync of this group
      */
     @Wire(25)
     record AppendAck(
@@ -279,7 +280,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(6) long confirmationRound,
             @Wire(7) int placementVersion,
             @Wire(8) boolean damaged,
-            @Wire(9) int heldPayloadCount)
+            @Wire(9) int heldPayloadCount,
+            @Wire(10) long syncMillis)
             implements FollowerMessage {}
 
     /**

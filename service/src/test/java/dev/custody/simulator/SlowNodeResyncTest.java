@@ -15,7 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Split groups stand down one after another, while all traffic to one of the losing region's nodes shares a slow queue. */
 final class SlowNodeResyncTest {
@@ -42,22 +43,52 @@ final class SlowNodeResyncTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "commits and calls queue behind other groups' bulk data for a slow node that stays in sync",
-            withExceptions = AssertionError.class)
     void completesEveryStandDownWhileTheSlowNodeStaysInSync() {
         for (int jobIntervalMillis : List.of(2000, 1500, 1000, 500)) {
             assertStandDownsComplete(DISK_BYTES, Duration.ofMillis(jobIntervalMillis), false);
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false", "4, false"})
+    void completesEveryStandDownBesideBranches(long seed, boolean delaysHeartbeats) {
+        assertStandDownsComplete(
+                new PairFixture(seed, DISK_BYTES), DISK_BYTES, Duration.ofMillis(500), delaysHeartbeats, true);
+    }
+
+    @Test
+    void catchesUpQuicklyWhileOnlyTheSyncsOfAFollowerAreSlow() {
+        int diskBytes = 8 << 20;
+        var pair = new PairFixture(1, diskBytes);
+        pair.restartRegion(pair.north, node -> node.setTransferOptions(TransferOptions.DEFAULT));
+        pair.restartRegion(pair.south, node -> node.setTransferOptions(TransferOptions.DEFAULT));
+        pair.cutLink();
+        new ModelDisk(pair.north, GROUP_NAME, null, new byte[diskBytes]).writeDenseRange(0, diskBytes);
+        pair.scheduler.runFor(Duration.ofSeconds(70));
+        pair.listFollowers(pair.south).getFirst().getProcess().loop().setMaxBackgroundDelay(Duration.ofSeconds(1));
+        long healMillis = pair.scheduler.getTimeMillis();
+
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+
+        assertThat(pair.scheduler.getTimeMillis() - healMillis).isLessThan(60_000);
+    }
+
     private static void assertStandDownsComplete(int survivorBytes, Duration jobInterval, boolean delaysHeartbeats) {
-        var pair = new PairFixture();
+        assertStandDownsComplete(new PairFixture(), survivorBytes, jobInterval, delaysHeartbeats, false);
+    }
+
+    private static void assertStandDownsComplete(
+            PairFixture pair,
+            int survivorBytes,
+            Duration jobInterval,
+            boolean delaysHeartbeats,
+            boolean splitMirroring) {
         pair.restartRegion(pair.south, node -> node.setTransferOptions(TransferOptions.DEFAULT));
         List<String> groupNames = IntStream.range(0, GROUP_COUNT)
                 .mapToObj(index -> "group-" + index)
                 .toList();
-        groupNames.forEach(groupName -> createGroup(pair, groupName));
+        groupNames.forEach(groupName -> createGroup(pair, groupName, splitMirroring));
         pair.cutLink();
         for (String groupName : groupNames) {
             pair.south.forceTakeover(groupName);
@@ -83,7 +114,7 @@ final class SlowNodeResyncTest {
                 .containsOnly(Outcome.DONE);
     }
 
-    private static void createGroup(PairFixture pair, String groupName) {
+    private static void createGroup(PairFixture pair, String groupName, boolean splitMirroring) {
         var spec = new GroupSpec(
                 groupName,
                 5,
@@ -92,7 +123,7 @@ final class SlowNodeResyncTest {
                 Map.of(),
                 pair.north.awaitDetail(GROUP_NAME).spec().servers(),
                 null,
-                false);
+                splitMirroring);
         pair.north.region().placeGroup(groupName);
         pair.north.awaitReply(groupName, new GroupRequest.ApplySpec(spec, false));
         pair.awaitMirrored(pair.north, groupName);

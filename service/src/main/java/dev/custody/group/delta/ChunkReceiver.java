@@ -121,7 +121,14 @@ final class ChunkReceiver {
             context.publish(() -> target.sendState(arrival.peerNode(), delta));
             return;
         }
-        sendFeedback(arrival, new ChunkReceipt(chunk.groupId(), delta.targetId(), chunk.round(), chunk.endAddress()));
+        sendFeedback(
+                arrival,
+                new ChunkReceipt(
+                        chunk.groupId(),
+                        delta.targetId(),
+                        chunk.round(),
+                        chunk.endAddress(),
+                        context.getLog().getMaxSyncMillis()));
         lastOffer = new Arrival(arrival.peerNode(), chunk.withoutPayload());
         long stagedAddress = target.getStagedAddress(delta);
         if (chunk.payload().isCompressed() && chunk.endAddress() > stagedAddress) {

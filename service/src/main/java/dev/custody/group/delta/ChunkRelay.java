@@ -51,7 +51,11 @@ public final class ChunkRelay {
                     .send(
                             peerNode,
                             new ChunkReceipt(
-                                    chunk.groupId(), chunk.delta().targetId(), chunk.round(), chunk.endAddress()));
+                                    chunk.groupId(),
+                                    chunk.delta().targetId(),
+                                    chunk.round(),
+                                    chunk.endAddress(),
+                                    null));
         }
     }
 

@@ -152,6 +152,19 @@ public final class DeltaTransfer implements Flow {
         precedence = newPrecedence;
     }
 
+    /** {@code replicaNodes} are the peer's. A protected group's delta must not wait for them, and its pacing bounds it. */
+    void updateFollowers(List<String> replicaNodes) {
+        window.getFollowers()
+                .setWindows(
+                        precedence.trafficClass() == TrafficClass.PROTECTED
+                                ? List.of()
+                                : replicaNodes.stream()
+                                        .filter(nodeName -> !nodeName.equals(plan.peerNode()))
+                                        .map(nodeName -> shard.getPath(nodeName).getFollowerWindow())
+                                        .toList());
+        window.updateFollowers(source.getReservedBytes());
+    }
+
     /** A paused transfer starts no chunk, and keeps those in flight. */
     void setPaused(boolean shouldPause) {
         if (isPaused != shouldPause) {
@@ -163,10 +176,11 @@ public final class DeltaTransfer implements Flow {
     public void handleFeedback(ChunkFeedback feedback) {
         if (feedback.targetId().equals(plan.delta().targetId()) && feedback.round() == round) {
             switch (feedback) {
-                case ChunkReceipt receipt -> window.recordReceipt(receipt.endAddress());
+                case ChunkReceipt receipt -> handleReceipt(receipt);
                 case ChunkAcknowledgement acknowledgement -> handleAcknowledgement(acknowledgement);
                 case PlainChunkRequest _ -> plainEndAddress = Math.max(plainEndAddress, source.getNextAddress());
             }
+            window.updateFollowers(source.getReservedBytes());
         }
     }
 
@@ -223,6 +237,7 @@ public final class DeltaTransfer implements Flow {
     /** Ends the transfer. The standby keeps what it has staged. */
     public void close() {
         abandonChunks();
+        window.updateFollowers(0);
         scheduler.removeFlow(this);
     }
 
@@ -242,7 +257,12 @@ public final class DeltaTransfer implements Flow {
     public long getSendableBytes() {
         return awaitsRepair || isPaused
                 ? 0
-                : Math.clamp(window.getAvailableBytes() - source.getReservedBytes(), 0, getUnsentBytes());
+                : Math.clamp(
+                        Math.min(
+                                window.getAvailableBytes() - source.getReservedBytes(),
+                                window.getFollowers().getAvailableBytes()),
+                        0,
+                        getUnsentBytes());
     }
 
     @Override
@@ -265,6 +285,7 @@ public final class DeltaTransfer implements Flow {
         int chunkBytes = window.prepareChunk(maxBytes, getUnsentBytes());
         int estimatedBytes = (int) Math.min(chunkBytes, getUnsentBytes());
         source.requestChunk(trafficClass, chunkBytes, estimatedBytes);
+        window.updateFollowers(source.getReservedBytes());
         hasStartedChunk = true;
         return estimatedBytes;
     }
@@ -280,6 +301,13 @@ public final class DeltaTransfer implements Flow {
         return isUsable
                 ? silentMillis >= Math.max(PROBE_INTERVAL_MILLIS, path.getStallTimeoutMillis())
                 : silentMillis >= FAILED_ENTRY_PROBE_INTERVAL_MILLIS;
+    }
+
+    private void handleReceipt(ChunkReceipt receipt) {
+        window.recordReceipt(receipt.endAddress());
+        if (receipt.syncMillis() != null) {
+            window.getFollowers().recordSync(receipt.syncMillis());
+        }
     }
 
     private void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
@@ -325,6 +353,7 @@ public final class DeltaTransfer implements Flow {
                 chunk.chargedBytes(),
                 chunk.dataBlockCount(),
                 loop.getMonotonicMillis()));
+        window.updateFollowers(source.getReservedBytes());
         // Relayed chunks keep no order, so only a probe reveals their loss.
         long precedingAddress = ChunkRoutes.isRelayed(routeIndex)
                 ? roundStartAddress

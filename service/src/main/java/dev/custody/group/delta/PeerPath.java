@@ -13,6 +13,7 @@ final class PeerPath {
 
     private final Network link;
     private final StripeSet stripes;
+    private final FollowerWindow followerWindow = new FollowerWindow();
     private long unacknowledgedBytes;
     private double latencyMillis;
 
@@ -23,6 +24,11 @@ final class PeerPath {
 
     StripeSet getStripes() {
         return stripes;
+    }
+
+    /** Returns the window for the groups in which this node is a follower. */
+    FollowerWindow getFollowerWindow() {
+        return followerWindow;
     }
 
     long getAvailableBytes() {

@@ -1,5 +1,7 @@
 package dev.custody.group.delta;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.RateEstimator;
@@ -39,17 +41,36 @@ final class SendWindow {
     private final ChunkRoutes routes;
     private final Deque<SentChunk> chunks = new ArrayDeque<>();
     private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
+    private final Map<Long, Long> receiptMillisByEndAddress = new HashMap<>();
+    private final FollowerShare followers;
     private final RateEstimator receipts = new RateEstimator(RATE_INTERVAL_MILLIS);
     private long unacknowledgedBytes;
     private long unreceivedBytes;
     private long receivedBytes;
     private long progressMillis;
 
+    /** When the last acknowledged chunk and all before it had been received, so that its commit could begin. */
+    private long stagingMillis = Long.MIN_VALUE;
+
     SendWindow(EventLoop loop, FlowScheduler scheduler, PeerPath path) {
         this.loop = loop;
         this.scheduler = scheduler;
         this.path = path;
         this.routes = new ChunkRoutes(loop, path.getStripes());
+        this.followers = new FollowerShare(loop);
+    }
+
+    FollowerShare getFollowers() {
+        return followers;
+    }
+
+    /** Call it after every change of the chunks, and regularly. {@code reservedBytes} are about to be sent. */
+    void updateFollowers(long reservedBytes) {
+        if (isStalled()) {
+            followers.releaseAfterStall();
+        } else {
+            followers.setUncommittedBytes(unacknowledgedBytes + reservedBytes);
+        }
     }
 
     ChunkRoutes getRoutes() {
@@ -95,7 +116,7 @@ final class SendWindow {
     /** Opens the stripes that the transfer is about to need, and returns the size of its next chunk. */
     int prepareChunk(int maxBytes, long unsentBytes) {
         long inFlightBytes = Math.min(path.getExpectedInFlightBytes(), unsentBytes / MIN_STRIPE_ROUND_TRIP_COUNT);
-        return (int) Math.min(maxBytes, routes.prepareChunk(inFlightBytes));
+        return (int) Math.min(followers.limitChunkBytes(maxBytes), routes.prepareChunk(inFlightBytes));
     }
 
     void addChunk(SentChunk chunk) {
@@ -111,6 +132,7 @@ final class SendWindow {
     void recordReceipt(long endAddress) {
         SentChunk chunk = unreceivedChunksByEndAddress.remove(endAddress);
         if (chunk != null) {
+            receiptMillisByEndAddress.put(endAddress, loop.getMonotonicMillis());
             addUnreceivedBytes(chunk, -chunk.chargedBytes());
             receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
             routes.recordReceipt(chunk.routeIndex(), chunk.chargedBytes());
@@ -133,6 +155,9 @@ final class SendWindow {
             SentChunk chunk = chunks.removeFirst();
             addUnacknowledgedBytes(-chunk.byteCount());
             recordReceipt(chunk.endAddress());
+            stagingMillis =
+                    Math.max(stagingMillis, requireNonNull(receiptMillisByEndAddress.remove(chunk.endAddress())));
+            followers.recordCommit(chunk.byteCount(), nowMillis - stagingMillis);
             dataBlockCount += chunk.dataBlockCount();
             progressMillis = nowMillis;
             path.recordLatency(nowMillis - chunk.sendMillis());
@@ -145,6 +170,7 @@ final class SendWindow {
         addUnacknowledgedBytes(-unacknowledgedBytes);
         unreceivedChunksByEndAddress.values().forEach(chunk -> addUnreceivedBytes(chunk, -chunk.chargedBytes()));
         unreceivedChunksByEndAddress.clear();
+        receiptMillisByEndAddress.clear();
         chunks.clear();
         scheduler.handleFlowChange();
     }

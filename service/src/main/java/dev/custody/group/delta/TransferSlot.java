@@ -34,12 +34,14 @@ final class TransferSlot {
         closeTransfer();
         transfer = transfers.startTransfer(plan, startAddress, precedence, layers, onCorruption);
         transfers.getFlowScheduler().addPeerNodes(transfer, channel.getPeerReplicaNodes());
+        transfer.updateFollowers(channel.getPeerReplicaNodes());
         return transfer;
     }
 
     void advance(long nowMillis, Precedence precedence, boolean isPaused) {
         if (transfer != null) {
             transfer.setPrecedence(precedence);
+            transfer.updateFollowers(channel.getPeerReplicaNodes());
             transfer.setPaused(isPaused);
             if (transfer.probeIfStalled(nowMillis)) {
                 channel.verifyContact();

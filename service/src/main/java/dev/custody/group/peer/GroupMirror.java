@@ -317,7 +317,8 @@ public final class GroupMirror {
         return toSecondsIfKnown(
                 newestWriteMillis != null
                         ? writeTimes.measureFromOldestWrite(newestWriteMillis)
-                        : Math.min(writeTimes.measureFromOldestWrite(startMillis), writeTimes.computeMaxHeldLagMillis()));
+                        : Math.min(
+                                writeTimes.measureFromOldestWrite(startMillis), writeTimes.computeMaxHeldLagMillis()));
     }
 
     /** From the oldest acknowledged write that the standby lacks to now; 0 only if it lacks none. */

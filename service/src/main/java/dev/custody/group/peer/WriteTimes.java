@@ -80,7 +80,10 @@ public final class WriteTimes {
                 .orElse(null);
         Layout layout = chain.getLayout();
         // A drill has no peer, and holds no write whatever its policy.
-        Long rpoMillis = layout != null && state.holdsObjective() && state.getCustody().peer() != null ? layout.spec().rpoMillis() : null;
+        Long rpoMillis =
+                layout != null && state.holdsObjective() && state.getCustody().peer() != null
+                        ? layout.spec().rpoMillis()
+                        : null;
         if (!Objects.equals(rpoMillis, heldRpoMillis)) {
             heldRpoMillis = rpoMillis;
             holdStartMillis = loop.getMonotonicMillis();
@@ -89,7 +92,9 @@ public final class WriteTimes {
 
     /** Returns an upper bound on the lag that any primary's acknowledgements have caused. */
     long computeMaxHeldLagMillis() {
-        return heldRpoMillis == null ? Long.MAX_VALUE : Math.max(heldRpoMillis, measureFromOldestWrite(holdStartMillis));
+        return heldRpoMillis == null
+                ? Long.MAX_VALUE
+                : Math.max(heldRpoMillis, measureFromOldestWrite(holdStartMillis));
     }
 
     /** Takes the primary's {@link #describeAges}. An age only rises. An entry without {@code arrivalMillis} ends no estimate. */

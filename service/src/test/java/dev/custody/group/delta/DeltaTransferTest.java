@@ -149,7 +149,7 @@ class DeltaTransferTest {
     }
 
     private void stageChunk(DeltaChunk chunk) {
-        receiverLink.send("north-1", new ChunkReceipt(GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress()));
+        receiverLink.send("north-1", new ChunkReceipt(GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress(), null));
         boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
         for (DeltaChunk next = sequencer.pollChunk(stagedAddress);
                 next != null;
