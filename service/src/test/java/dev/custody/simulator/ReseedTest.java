@@ -12,6 +12,8 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
+import dev.custody.model.Reprotection;
+import dev.custody.group.rpc.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,6 +63,24 @@ class ReseedTest {
             }
         }
         assertThat(claimCount).isPositive();
+    }
+
+    @Test
+    void reportsProtectionOnlyAfterTheCopyHasArrived() {
+        pair.writeBytes(pair.north, 4096);
+        pair.awaitMirrored();
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.runJob(pair.south, JobAction.RESEED);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        var request = new GroupRequest.GetResyncProgress(pair.south.operator().listJobs().getLast().getRequestId());
+        assertThat(pair.south.awaitReply(PairFixture.GROUP_NAME, request).reprotection()).isEqualTo(Reprotection.RESYNCING);
+        assertThat(pair.south.operator().listJobs().getLast().isSettled()).isFalse();
+
+        pair.link.setDropFilter(_ -> false);
+
+        pair.scheduler.runUntil(
+                "the job is settled", () -> pair.south.operator().listJobs().getLast().isSettled(), Site.RECOVERY_TIMEOUT);
+        assertThat(pair.south.operator().listJobs().getLast().unprotectedGroups()).isEmpty();
     }
 
     @Test

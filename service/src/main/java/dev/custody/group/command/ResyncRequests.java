@@ -159,11 +159,12 @@ public final class ResyncRequests {
         if (peer == null || !peer.reachable()) {
             return Reprotection.PEER_UNREACHABLE;
         }
-        boolean isAtFork = state.getCustody().atFork();
+        // Until its seal, a reseeded standby is not at the fork, and the peer's last report still says protected.
+        boolean isResyncing = state.getCustody().isResyncing();
         return switch (peer.protection()) {
             case PAUSED, STANDBY_FULL, SOURCE_DAMAGED, NO_COMMON_SNAPSHOT -> Reprotection.BLOCKED;
-            case PROTECTED -> isAtFork ? Reprotection.RESYNCING : Reprotection.PROTECTED;
-            default -> isAtFork ? Reprotection.RESYNCING : Reprotection.CATCHING_UP;
+            case PROTECTED -> isResyncing ? Reprotection.RESYNCING : Reprotection.PROTECTED;
+            default -> isResyncing ? Reprotection.RESYNCING : Reprotection.CATCHING_UP;
         };
     }
 }
