@@ -173,6 +173,9 @@ final class GroupFileApplier {
                     detail.spec() == null || status.deleted() ? null : RefusalReason.NOT_ACTIVE,
                     "region %s is the group's standby".formatted(region.getName()));
         }
+        if (status.deleted()) {
+            return createChange(name, Change.CREATED, "");
+        }
         return createChange(name, group.spec().equals(detail.spec()) ? Change.UNCHANGED : Change.UPDATED, "");
     }
 

@@ -51,6 +51,12 @@ public record CustodyRules(String groupName, RegionPair regions) {
 
     private @Nullable Refusal checkUnforcedTakeover(
             RegionCustody local, RecoverySource source, @Nullable PeerRecord reachablePeer) {
+        if (source == RecoverySource.DELETION) {
+            return refuse(
+                    NO_COMPLETE_SNAPSHOT,
+                    "{local} has received no snapshot since {group} was deleted, and has no disks. Next: custody group wait"
+                            + " {group} --for protected or, only to free the name, custody takeover {group} --region {local} --force");
+        }
         if (local.atFork()) {
             return refuse(
                     RESYNC_INCOMPLETE,

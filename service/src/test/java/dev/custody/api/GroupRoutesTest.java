@@ -221,6 +221,17 @@ class GroupRoutesTest {
         return result.results().stream().map(ApplyResult.GroupChange::change).toList();
     }
 
+    @Test
+    void reportsACreationForADeletedNameThatWasTakenOver() {
+        api.createGroups("freed");
+        FakeRegion.Group group = api.region.getGroup("freed");
+        group.deleted = true;
+        group.peer = new GroupReply.PeerStatus(false, CustodyState.ACTIVE, 0, new UUID(0, 0), Protection.UNKNOWN);
+
+        assertThat(listChanges(api.applyGroups("?dry_run=true", formatGroup("freed", "north", "2GiB"))))
+                .containsExactly(Change.CREATED);
+    }
+
     @ParameterizedTest
     @CsvSource({"ACTIVE, 1", "RELEASED, 0"})
     void listsDeletedStandbyOnlyWhileItsPeerIsActive(CustodyState peerState, int expectedCount) {

@@ -11,6 +11,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +52,22 @@ class DeletedNameTest {
 
         assertThat(createGroup(pair.south).outcome()).isEqualTo(Outcome.DONE);
         pair.awaitMirrored(pair.south, GROUP_NAME);
+    }
+
+    @Test
+    void takeoverOfAReusedNameNeedsForceBeforeItsFirstSnapshot() {
+        pair.runJob(pair.north, JobAction.DELETE_GROUP);
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        assertThat(createGroup(pair.north).outcome()).isEqualTo(Outcome.DONE);
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+        pair.cutLink();
+
+        CommandResult unforced = pair.south.runJob(GROUP_NAME, JobAction.TAKEOVER, false, JobTarget.NONE);
+        assertThat(unforced.reason()).isEqualTo(RefusalReason.NO_COMPLETE_SNAPSHOT);
+
+        CommandResult forced = pair.south.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE);
+        assertThat(forced.message()).contains("without disks");
+        assertThat(createGroup(pair.south).outcome()).isEqualTo(Outcome.DONE);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.CustodyAnswer;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
@@ -13,7 +14,6 @@ import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Reprotection;
-import dev.custody.group.rpc.GroupRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -72,15 +72,20 @@ class ReseedTest {
         pair.link.setDropFilter(DeltaChunk.class::isInstance);
         pair.runJob(pair.south, JobAction.RESEED);
         pair.scheduler.runFor(Duration.ofSeconds(10));
-        var request = new GroupRequest.GetResyncProgress(pair.south.operator().listJobs().getLast().getRequestId());
-        assertThat(pair.south.awaitReply(PairFixture.GROUP_NAME, request).reprotection()).isEqualTo(Reprotection.RESYNCING);
+        var request = new GroupRequest.GetResyncProgress(
+                pair.south.operator().listJobs().getLast().getRequestId());
+        assertThat(pair.south.awaitReply(PairFixture.GROUP_NAME, request).reprotection())
+                .isEqualTo(Reprotection.RESYNCING);
         assertThat(pair.south.operator().listJobs().getLast().isSettled()).isFalse();
 
         pair.link.setDropFilter(_ -> false);
 
         pair.scheduler.runUntil(
-                "the job is settled", () -> pair.south.operator().listJobs().getLast().isSettled(), Site.RECOVERY_TIMEOUT);
-        assertThat(pair.south.operator().listJobs().getLast().unprotectedGroups()).isEmpty();
+                "the job is settled",
+                () -> pair.south.operator().listJobs().getLast().isSettled(),
+                Site.RECOVERY_TIMEOUT);
+        assertThat(pair.south.operator().listJobs().getLast().unprotectedGroups())
+                .isEmpty();
     }
 
     @Test

@@ -86,7 +86,10 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         if (newest.isInitial()) {
             return context.getProposed().findRecoveryBackup() == null ? RecoverySource.NONE : RecoverySource.BACKUP;
         }
-        return getCustody().holdsFinalSnapshot(newest.id()) ? RecoverySource.FINAL_SNAPSHOT : RecoverySource.SNAPSHOT;
+        if (getCustody().holdsFinalSnapshot(newest.id())) {
+            return RecoverySource.FINAL_SNAPSHOT;
+        }
+        return context.getProposed().isDeleted() ? RecoverySource.DELETION : RecoverySource.SNAPSHOT;
     }
 
     /** The result's {@code backupId} is set only if that backup holds writes of this region which the disks lack. */
@@ -114,6 +117,9 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         if (backup != null) {
             return ", recovered from backup %s, because the full copy from {peer} had not arrived"
                     .formatted(backup.label().id());
+        }
+        if (context.getProposed().isDeleted()) {
+            return ", without disks, because no snapshot has arrived since the group was deleted. If {peer} stands down, it is deleted there too";
         }
         if (getSource() == RecoverySource.FINAL_SNAPSHOT) {
             return ", recovered from the final snapshot of the release, which holds every write";
