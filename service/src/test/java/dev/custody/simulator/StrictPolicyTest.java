@@ -94,6 +94,37 @@ final class StrictPolicyTest {
         pair.awaitWrite(write);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void defaultPolicyHoldsWritesForAFullStandbyAfterAShortCut(boolean writesDuringCut) {
+        applyPolicy(RpoPolicy.ENFORCE);
+        startOutage(Outage.STANDBY_FULL);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        pair.cutLink();
+        if (writesDuringCut) {
+            pair.writeBytes(pair.north, BLOCK_BYTES);
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        exceedObjective(pair.north);
+
+        startHeldWrite();
+    }
+
+    @Test
+    void defaultPolicyKeepsWritingForAFullStandbyAfterACutThatPassedTheObjective() {
+        applyPolicy(RpoPolicy.ENFORCE);
+        startOutage(Outage.STANDBY_FULL);
+        pair.cutLink();
+        exceedObjective(pair.north);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.STANDBY_FULL);
+
+        assertWritesPassObjective(pair.north);
+    }
+
     @Test
     void defaultPolicyHoldsWritesWhileARestoreInPlaceIsNotMirrored() {
         applyPolicy(RpoPolicy.ENFORCE);

@@ -365,6 +365,12 @@ public final class GroupMirror {
         return rules.computeMirrorState(isPeerReachable(), peerReport);
     }
 
+    /** Returns whether the standby is full, and the group would otherwise be protected. */
+    boolean lacksOnlyStandbySpace() {
+        return computeMirrorState() == Protection.STANDBY_FULL
+                && rules.computeMirrorState(true, null) == Protection.PROTECTED;
+    }
+
     /** {@code divergedBytes} is the data written here since the fork. */
     public @Nullable PeerBranchStatus describeBranches(long divergedBytes) {
         return new BranchDescriber(context, writeTimes)

@@ -150,16 +150,22 @@ public final class LagControl {
 
     /** If the backlog cannot cross the link before the age reaches the RPO, enforcement would begin with a stall. */
     private boolean mayStartEnforcing(GroupSpec spec) {
+        // The committed protection says nothing of a takeover that is in flight.
+        if (!context.getProposed()
+                .getCustody()
+                .current()
+                .equals(context.getCommitted().getCustody().current())) {
+            return false;
+        }
+        if (mirror.lacksOnlyStandbySpace()) {
+            // No delta can shorten the backlog, so a later start would only be closer to the RPO.
+            return true;
+        }
         long marginMillis = spec.rpoMillis()
                 / (mirror.getSender().hasJustCompletedTransfer()
                         ? START_MARGINS_PER_RPO
                         : UNMEASURED_START_MARGINS_PER_RPO);
-        // The committed protection says nothing of a takeover that is in flight.
-        return context.getProposed()
-                        .getCustody()
-                        .current()
-                        .equals(context.getCommitted().getCustody().current())
-                && (mirror.computeMirrorState() == Protection.PROTECTED || isSeedingNewGroup())
+        return (mirror.computeMirrorState() == Protection.PROTECTED || isSeedingNewGroup())
                 && mirror.canSendDeltas()
                 && mirror.measureMaxAgeMillis() <= spec.rpoMillis() - throttle.getBacklogMillis() - marginMillis;
     }
