@@ -15,11 +15,14 @@
   creation of a name checks the list, and takes `--force`. A disk whose last writer session predates 0.3.0 counts as an entry, unless it is managed.
 - **FIN without `DISC`.** A trace of `qemu-nbd` shows that QEMU, `nbdcopy` and `nbdinfo` send `DISC`, and that fio does not. A guest that a proxy cuts off
   therefore differs from fio only in its handshake: QEMU always selects `base:allocation`. Such a client now needs `DISC`.
-- **Limit.** A reconnecting client that selects no context, behind a proxy that sends a FIN within 5 s of a request, sends the same bytes as fio. No rule
-  on the server can refuse for one and not for the other. `TransmissionTest.keepsAClientWithoutMetaContextRegisteredAfterItsProxyCloses` is expected to fail.
-- **Cost.** Two log entries for each such connection, and its attach waits for a commit. After an upgrade, a region that has not
+- **Third fix.** That left a reconnecting client that selects no context, behind a proxy that sends a FIN within 5 s of a request. It sends the same bytes as fio,
+  so no rule can refuse for one and not for the other. Both are now refused: only `DISC` removes an entry. The timer and the test of the handshake are gone.
+- **Rejected.** Fencing such a client when it returns. A node cannot recognize it, so every later client of `GROUP/DISK` would be refused too.
+- **Cost.** After fio, or any tool that sends no `DISC`, has used `GROUP/DISK`, the next restore in place, failback or reuse of the name needs `--force`.
+  Two log entries for each such connection, and its attach waits for a commit. After an upgrade, a region that has not
   written a disk since needs `--force` once. After a node has ended one, the next restore or failback needs `--force`, even if the client is gone.
 - **Tests.** `AttachedClientsTest`: `refusesAndNamesAWriterWhoseNodeHasRestartedUntilForced`, `refusesAFailbackToAWriterFromBeforeTheStandDown`,
   `namesAWriterFromBeforeTheStandDownInATakeover`; `TransmissionTest.keepsAWriterRegisteredIfTheNodeClosedItsConnection`. For the second fix:
   `refusesAFailbackToAClientThatHasOnlyRead`, `refusesToCreateADeletedNameAgainUntilForced`, `refusesToRestoreUnderADeletedNameUntilForced`,
-  `TransmissionTest.unregistersAClientWithQemusHandshakeOnlyAfterDisconnect` and `UnguardedWritersTest`.
+  `TransmissionTest.unregistersAClientWithQemusHandshakeOnlyAfterDisconnect` and `UnguardedWritersTest`. For the third:
+  `TransmissionTest.keepsAClientWithoutMetaContextRegisteredAfterItsProxyCloses`.

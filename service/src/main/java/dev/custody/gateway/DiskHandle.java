@@ -115,7 +115,7 @@ public final class DiskHandle {
         revokeHandle(DiskError.NOT_ACTIVE);
     }
 
-    /** Like {@link #abortHandle}, for a connection that its client has closed, and so is not going to replace. */
+    /** Like {@link #abortHandle}, for a connection that its client has ended with DISC, and so is not going to replace. */
     public void closeHandle() {
         abortHandle();
         if (unregisterClient != null) {

@@ -12,7 +12,6 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,17 +22,12 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-    /** A later end of input without DISC may be a proxy's idle timeout. Like a reset, it says nothing about the client. */
-    static final Duration MAX_IDLE_BEFORE_CLOSE = Duration.ofSeconds(5);
-
     private final Channel channel;
     private final String clientAddress;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private @Nullable Phase phase;
     private boolean inputEnded;
-    private boolean closedByClient;
-    private boolean disconnectRequired;
-    private long lastActivityNanos = System.nanoTime();
+    private boolean hasReceivedDisconnect;
 
     /** Completes when no more requests or replies can pass. The socket may stay open for a while. */
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -54,14 +48,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return channel;
     }
 
-    /** {@code listener} learns whether the client ended the connection before this node did. If not, it may reconnect. */
+    /** {@code listener} learns whether the client sent DISC. Any other end may be a proxy's, and the client may reconnect. */
     void addEndListener(Consumer<Boolean> listener) {
         ended.thenAccept(listener);
     }
 
     /** Returns false if the connection has already ended. */
     boolean recordEnd() {
-        return ended.complete(closedByClient);
+        return ended.complete(hasReceivedDisconnect);
     }
 
     /** Call it once the last reply has been written to the socket. */
@@ -76,17 +70,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    void setDisconnectRequired(boolean isRequired) {
-        disconnectRequired = isRequired;
-    }
-
-    void recordClientClose() {
-        closedByClient = true;
-    }
-
-    /** Call it whenever a request or reply has passed. */
-    void recordActivity() {
-        lastActivityNanos = System.nanoTime();
+    void recordDisconnect() {
+        hasReceivedDisconnect = true;
     }
 
     boolean hasFinalRequest() {
@@ -134,9 +119,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
             inputEnded = true;
-            closedByClient |= !disconnectRequired
-                    && channel.isOpen()
-                    && System.nanoTime() - lastActivityNanos < MAX_IDLE_BEFORE_CLOSE.toNanos();
             if (!hasFinalRequest()) {
                 channel.close();
             }

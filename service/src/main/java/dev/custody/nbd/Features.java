@@ -2,14 +2,6 @@ package dev.custody.nbd;
 
 /** The protocol extensions that a client has negotiated. */
 record Features(boolean structuredReplies, boolean allocationContext) {
-    /**
-     * Returns whether only DISC shows that the client has stopped, so that an end of input without it is a proxy's. QEMU,
-     * which reconnects, always selects the allocation context and sends DISC. fio does neither.
-     */
-    boolean requiresDisconnect() {
-        return allocationContext;
-    }
-
     int getTransmissionFlags(boolean readOnly) {
         int commonFlags = Protocol.FLAG_HAS_FLAGS
                 | Protocol.FLAG_SEND_FLUSH

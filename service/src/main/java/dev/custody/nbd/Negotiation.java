@@ -276,7 +276,7 @@ final class Negotiation implements Phase {
             return;
         }
         connection.addEndListener(
-                isClosedByClient -> shard.loop().execute(isClosedByClient ? handle::closeHandle : handle::abortHandle));
+                hasReceivedDisconnect -> shard.loop().execute(hasReceivedDisconnect ? handle::closeHandle : handle::abortHandle));
         channel.closeFuture().addListener(_ -> shard.loop().execute(connection::recordEnd));
         shard.loop().adoptChannel(channel, () -> {
             channel.writeAndFlush(answer);

@@ -68,7 +68,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
         loop = shard.loop();
         budget = shard.budget();
         executor = new CommandExecutor(disk, features, channel.alloc());
-        connection.setDisconnectRequired(features.requiresDisconnect());
         flushTask = new CoalescedTask(loop, channel::flush);
         retryTask = new CoalescedTask(loop, connection::processInput);
     }
@@ -76,7 +75,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
     void startPhase() {
         // Clients shut down their output after DISC, and still expect the outstanding replies.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        connection.recordActivity();
         disk.addRevocationListener(this::handleRevocation);
         if (disk.isRevoked()) {
             startDraining();
@@ -146,7 +144,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
         Request request = Request.decodeHeader(input, input.readerIndex());
         if (request == null || request.command() == Protocol.CMD_DISC) {
             if (request != null) {
-                connection.recordClientClose();
+                connection.recordDisconnect();
             }
             startDraining();
             return Step.PAUSE;
@@ -163,7 +161,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
         }
         admission = Admission.NOT_REQUESTED;
         input.skipBytes(Request.HEADER_BYTES);
-        connection.recordActivity();
         activeRequestCount++;
         progressCount++;
         if (request.getPayloadBytes() == 0) {
@@ -219,7 +216,6 @@ final class Transmission implements Phase, MemoryBudget.Client {
         progressCount += unsentReplyCount == 0 ? 1 : 0;
         unsentReplyCount++;
         channel.write(reply).addListener(_ -> {
-            connection.recordActivity();
             unsentReplyCount--;
             progressCount++;
             finishRequest(request);
@@ -237,7 +233,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
         }
     }
 
-    /** A tool exits at its first error. If it gets to close the connection, it is not taken for a guest that will reconnect. */
+    /** A tool exits at its first error. If it gets to send DISC, it is not taken for a guest that will reconnect. */
     private void handleRevocation() {
         if (disk.isUnguardedWriter() && channel.isOpen()) {
             loop.schedule(CLIENT_CLOSE_TIMEOUT, this::startDraining);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class TransmissionTest {
     @AutoClose
@@ -222,18 +221,13 @@ final class TransmissionTest {
         assertThat(next.readSimpleReply()).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"disconnect", "close"})
-    void unregistersAWriterThatItsClientHasClosed(String ending) throws IOException {
+    @Test
+    void unregistersAWriterAfterDisconnect() throws IOException {
         RawClient client = server.attachClient(EXPORT_NAME, false);
         client.writeData(0, new byte[] {1});
         assertThat(server.group.countUnguardedWriters()).isOne();
 
-        if (ending.equals("disconnect")) {
-            client.sendBytes(encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
-        } else {
-            client.close();
-        }
+        client.sendBytes(encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
 
         await().until(() -> server.group.countUnguardedWriters() == 0);
     }
@@ -254,11 +248,7 @@ final class TransmissionTest {
                 .until(() -> server.group.countUnguardedWriters() == (sendsDisconnect ? 0 : 1));
     }
 
-    /** The node receives the same bytes as in {@link #unregistersAWriterThatItsClientHasClosed}, which stands for fio. */
     @Test
-    @ExpectedToFail(
-            value = "a proxy's close just after a request cannot be told from that of a client which sends no DISC",
-            withExceptions = AssertionError.class)
     void keepsAClientWithoutMetaContextRegisteredAfterItsProxyCloses() throws IOException {
         RawClient proxy = server.attachClient(EXPORT_NAME, false);
         proxy.writeData(0, new byte[] {1});
@@ -308,7 +298,7 @@ final class TransmissionTest {
         client.writeData(0, new byte[] {1});
 
         client.socket.setSoLinger(isReset, 0);
-        Thread.sleep(isReset ? Duration.ZERO : ClientConnection.MAX_IDLE_BEFORE_CLOSE.plusSeconds(2));
+        Thread.sleep(isReset ? Duration.ZERO : Duration.ofSeconds(7));
         client.close();
 
         Thread.sleep(300);

@@ -58,7 +58,7 @@ public final class UnmanagedClientCheck {
     }
 
     static String describeUnguardedWriters(String writers, String region) {
-        return "clients that attached to {group} in %s without @EPOCH have not closed their connections, and could reconnect and write stale data: %s"
+        return "clients that attached to {group} in %s without @EPOCH have not sent NBD_CMD_DISC, and could reconnect and write stale data: %s"
                 .formatted(region, writers);
     }
 

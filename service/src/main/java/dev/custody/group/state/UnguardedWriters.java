@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections that have attached to {@code GROUP/DISK}, and that their clients have not closed. Such a client may
+ * The connections that have attached to {@code GROUP/DISK}, and whose clients have not sent DISC. Such a client may
  * reconnect at any time, also after a restart of its node, and write its cached state onto whatever the disk then holds.
  */
 public final class UnguardedWriters {
