@@ -34,6 +34,9 @@ final class HostedServer {
     /** A program that rejects its arguments exits soon after its process exists, so a start counts only after this time. */
     private static final long START_CONFIRMATION_MILLIS = 2000;
 
+    /** QEMU's monitor does not answer until its disks are attached, which can take this long. */
+    private static final long FIRST_INSPECTION_TIMEOUT_MILLIS = 60_000;
+
     /** The time allowed, beyond the stop grace, for a kill or a start to take effect. */
     static final long DRIVER_TIMEOUT_MILLIS = 3000;
 
@@ -337,7 +340,21 @@ final class HostedServer {
                     }
                     return driver.inspectInstance(current);
                 },
-                result -> recordState(current, result.orElse(state)));
+                result -> {
+                    updateStartConfirmation(result.orElse(null));
+                    recordState(current, result.orElse(state));
+                });
+    }
+
+    /** {@code inspectedState} is null if the inspection failed. */
+    private void updateStartConfirmation(@Nullable State inspectedState) {
+        long runMillis = loop.getMonotonicMillis() - startMillis;
+        if (inspectedState == State.RUNNING && runMillis >= START_CONFIRMATION_MILLIS) {
+            isStartConfirmed = true;
+            failure = null;
+        } else if (inspectedState == null && !isStartConfirmed && runMillis >= FIRST_INSPECTION_TIMEOUT_MILLIS) {
+            failure = new Condition(FAILED, lastError);
+        }
     }
 
     private void recordState(ServerInstance current, State observedState) {
@@ -345,10 +362,6 @@ final class HostedServer {
         boolean wasStarted = state != State.EXITED;
         state = observedState;
         if (observedState != State.EXITED) {
-            if (observedState == State.RUNNING && nowMillis - startMillis >= START_CONFIRMATION_MILLIS) {
-                isStartConfirmed = true;
-                failure = null;
-            }
             nextCallMillis = nowMillis + (killMillis == null ? RUNNING_POLL_MILLIS : STOPPING_POLL_MILLIS);
             return;
         }

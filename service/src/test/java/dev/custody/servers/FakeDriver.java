@@ -19,6 +19,7 @@ final class FakeDriver implements ServerDriver {
     final Set<String> serversIgnoringStop = new HashSet<>();
     final Set<String> serversIgnoringKill = new HashSet<>();
     int failingStopCount;
+    boolean failsInspections;
     private final Scheduler scheduler;
     private final List<String> events;
 
@@ -47,7 +48,10 @@ final class FakeDriver implements ServerDriver {
     }
 
     @Override
-    public State inspectInstance(ServerInstance instance) {
+    public State inspectInstance(ServerInstance instance) throws IOException {
+        if (failsInspections) {
+            throw new IOException("the monitor does not answer");
+        }
         return instances.contains(instance) ? State.RUNNING : State.EXITED;
     }
 

@@ -397,6 +397,22 @@ class ShardSupervisorTest {
         assertThat(events).endsWith("kill app", "kill db");
     }
 
+    /** QEMU's monitor does not answer until its disks are attached. */
+    @Test
+    void confirmsAStartOnlyByASuccessfulInspection() {
+        drivers.get("b").failsInspections = true;
+
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+        assertThat(listConditions()).singleElement().asString().contains("pending", "starting");
+        scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(listConditions()).singleElement().asString().contains("failed", "the monitor does not answer");
+        drivers.get("b").failsInspections = false;
+        scheduler.runFor(SETTLE_DURATION);
+
+        assertThat(listConditions()).isEmpty();
+        assertThat(events).containsExactly("start db@1");
+    }
+
     private void startRegion(long seed) {
         scheduler = new Scheduler(seed);
         fabric = new NetworkFabric(scheduler);

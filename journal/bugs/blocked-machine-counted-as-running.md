@@ -1,0 +1,9 @@
+# A machine that had not attached its disks counted as running
+
+- **Found by** a model's reading of the code, and then reproduced with a QEMU whose NBD handshake got no answer.
+- **Symptom.** The status reported no problem, and a takeover could end as `done`, although the guest had not begun to boot. No data was at risk: such a guest
+  has written nothing, its power signal is repeated, and a kill is named.
+- **Cause.** QEMU's monitor does not answer until its disks are attached. A failed inspection kept the previous state, which the start had set to running, and that confirmed the start.
+- **Fix.** Only a successful inspection confirms a start. The server is `pending` until then, and `failed` with the monitor's error after 60 s.
+- **Cost.** A `qemu` driver whose command drops Custody's monitor now shows `failed`. It never got the power signal either.
+- **Test.** `ShardSupervisorTest.confirmsAStartOnlyByASuccessfulInspection`.
