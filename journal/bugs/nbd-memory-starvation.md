@@ -14,9 +14,13 @@
   confirmed that it would be served. That costs one round trip, and only above that mark.
 - **Failed attempt.** A write was first admitted until its group was held. A model-run tester cut the link under 48 busy `strict` groups: all were held at once,
   each with an admitted write. Admission now ends 8 s before the hold, and at half of a short RPO, so such a writer stalls that much sooner.
-- **Limit.** Groups that lose their quorum or their standby's snapshot between that answer and the request still take their shares.
+- **Third fix.** A model-run tester blocked a healthy group with 48 strict groups of 16 busy disks each, because an admission did not expire while its request waited for memory.
+  It now lasts 1 s. Groups that lost their quorum together still filled the shard with requests that had just been admitted. Those now share half of what is free, and count as
+  ordinary holders after 5 s, when no stalled group has a valid admission left. Cost: beside such a stall, a large request can wait 6 s.
+- **Rejected.** Sending a request to the end of its group's queue for each new admission would starve a large one beside a deep queue. It keeps its position for 2 s.
+  Spilling stalled writes to the gateway's disk would remove the bound on the primary's heap.
+- **Limit.** Groups that stall more than 5 s apart, each between an admission and its request's answer, halve the rest each time: four such events block a request of 4 MiB.
+  Until it stalls, such a group cannot be told from a healthy one, so no bounded budget can serve one and refuse the other.
   `HeldGroupsTest.servesAHealthyGroupBesideFiftyThatStallAfterTheirAdmission` is expected to fail.
 - **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`;
-  `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.
-- **Open.** An independent, model-run test blocked a healthy group with 48 strict groups of 16 busy disks each, at a 5 s RPO: an admission does not expire while its request waits for memory.
-  `HeldGroupsTest`'s expected failure covers it. Not tried: asking again after about 1 s.
+  `keepsHalfOfTheFreeMemoryUntilAdmittedRequestsAreOverdue`; `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.

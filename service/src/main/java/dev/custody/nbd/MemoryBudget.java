@@ -39,6 +39,9 @@ final class MemoryBudget {
         /** Asks the client to retry its refused reservation, in a later task. */
         void scheduleRetry();
 
+        /** Returns whether a retry would do nothing, because the client's group has not admitted its request yet. */
+        boolean isAwaitingAdmission();
+
         /** Closes the connection if it is waiting for its peer, and has made no progress since the previous call. */
         void closeIfStalled();
     }
@@ -54,6 +57,8 @@ final class MemoryBudget {
 
     /** The refused clients that hold nothing, in order of arrival, with the size of their requests. */
     private final Map<UUID, Map<Client, Long>> waitersByGroup = new HashMap<>();
+
+    private final RecentAdmissions recentAdmissions = new RecentAdmissions();
 
     /**
      * Returns whether the request would take memory that is kept for groups which are serving. Its group must then be asked first,
@@ -89,7 +94,19 @@ final class MemoryBudget {
         return true;
     }
 
+    /** Call it after {@link #tryReserve} has accepted a request for which {@link #needsAdmission} was true. */
+    void recordAdmission(Client client, long byteCount, long nowMillis) {
+        recentAdmissions.addAdmission(client, byteCount, nowMillis);
+        wakeWaiters();
+    }
+
+    void removeOverdueAdmissions(long nowMillis) {
+        recentAdmissions.removeOverdueAdmissions(nowMillis);
+        wakeWaiters();
+    }
+
     void releaseBytes(Client client, long byteCount) {
+        recentAdmissions.removeAdmission(client);
         addBytes(client, -byteCount);
         bypassingClients.remove(client);
     }
@@ -119,21 +136,25 @@ final class MemoryBudget {
         (bypassingClients.contains(client) ? bypassBytesByGroup : heldBytesByGroup)
                 .merge(client.getGroupId(), byteCount, MemoryBudget::sumOrRemove);
         shardBytes += byteCount;
+        wakeWaiters();
+    }
+
+    private void wakeWaiters() {
         waitersByGroup.keySet().forEach(this::wakeNextWaiter);
     }
 
-    private static @Nullable Long sumOrRemove(long heldBytes, long addedBytes) {
+    static @Nullable Long sumOrRemove(long heldBytes, long addedBytes) {
         return heldBytes + addedBytes == 0 ? null : heldBytes + addedBytes;
     }
 
-    private void wakeNextWaiter(UUID groupId) {
+    void wakeNextWaiter(UUID groupId) {
         Client waiter = findNextWaiter(groupId);
         if (waiter != null
                 && fitsFirstRequest(groupId, requireNonNull(getWaiters(groupId).get(waiter)))) {
             waiter.scheduleRetry();
         }
         getWaiters(groupId).entrySet().stream()
-                .filter(entry -> fitsBypass(groupId, entry.getValue()))
+                .filter(entry -> !entry.getKey().isAwaitingAdmission() && fitsBypass(groupId, entry.getValue()))
                 .findFirst()
                 .ifPresent(entry -> entry.getKey().scheduleRetry());
     }
@@ -160,12 +181,18 @@ final class MemoryBudget {
 
     /** Returns whether the request would fit if its group held nothing. */
     private boolean fitsEmptyGroup(UUID groupId, long byteCount) {
-        return 2 * byteCount <= SHARD_LIMIT_BYTES - (shardBytes - getGroupBytes(groupId));
+        return 2 * byteCount <= computeFreeBytes(groupId, byteCount) + getGroupBytes(groupId);
     }
 
     private boolean fitsBypass(UUID groupId, long byteCount) {
         long newBypassBytes = bypassBytesByGroup.getOrDefault(groupId, 0L) + byteCount;
-        return newBypassBytes <= BYPASS_BYTES_PER_GROUP && newBypassBytes <= SHARD_LIMIT_BYTES - shardBytes - byteCount;
+        return newBypassBytes <= BYPASS_BYTES_PER_GROUP && newBypassBytes <= computeFreeBytes(groupId, byteCount) - byteCount;
+    }
+
+    /** For a large request, recent admissions count twice. Groups that stall together thus take only half of what was free. */
+    private long computeFreeBytes(UUID groupId, long byteCount) {
+        long recentBytes = byteCount > MAX_SMALL_REQUEST_BYTES ? recentAdmissions.getBytesOfOtherGroups(groupId) : 0;
+        return SHARD_LIMIT_BYTES - shardBytes - recentBytes;
     }
 
     private boolean fitsShare(UUID groupId, long byteCount, long limitBytes) {

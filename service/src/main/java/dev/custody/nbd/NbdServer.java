@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
  */
 public final class NbdServer {
     private static final Duration DEFAULT_CLIENT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration ADMISSION_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final ShardLoops loops;
     private final List<ShardEndpoint> shards;
@@ -42,7 +43,10 @@ public final class NbdServer {
     /** Binds {@code address} and returns the bound address. Call it once, not from a loop. */
     public InetSocketAddress start(InetSocketAddress address) {
         Channel listener = loops.openClientListener(address, channel -> acceptChannel(channel, security));
-        shards.forEach(shard -> shard.loop().scheduleRepeatedly(clientTimeout, shard.budget()::evictStalledClients));
+        for (ShardEndpoint shard : shards) {
+            shard.loop().scheduleRepeatedly(clientTimeout, shard.budget()::evictStalledClients);
+            shard.loop().scheduleRepeatedly(ADMISSION_CHECK_INTERVAL, () -> shard.budget().removeOverdueAdmissions(shard.loop().getMonotonicMillis()));
+        }
         return (InetSocketAddress) listener.localAddress();
     }
 

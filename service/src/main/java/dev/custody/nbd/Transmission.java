@@ -23,6 +23,12 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private static final Duration CLIENT_CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final byte[] NO_PAYLOAD = new byte[0];
 
+    /** A request that has waited this long for memory needs a new admission, because its group may have stalled since. */
+    private static final long ADMISSION_LIFETIME_MILLIS = 1_000;
+
+    /** A request keeps its position in its group's queue for this long while it awaits an admission. */
+    private static final Duration QUEUE_POSITION_TIMEOUT = Duration.ofSeconds(2);
+
     /** Changes whenever the socket takes part of a reply. */
     private record OutputPosition(long queuedBytes, long sentBytesOfFirstBuffer) {}
 
@@ -51,6 +57,7 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private int unsentReplyCount;
     private boolean waitingForMemory;
     private Admission admission = Admission.NOT_REQUESTED;
+    private long admissionExpiryMillis;
 
     /** Rises whenever input is parsed or a reply advances. */
     private long progressCount;
@@ -118,6 +125,11 @@ final class Transmission implements Phase, MemoryBudget.Client {
     }
 
     @Override
+    public boolean isAwaitingAdmission() {
+        return admission == Admission.PENDING;
+    }
+
+    @Override
     public void closeIfStalled() {
         OutputPosition position = readOutputPosition();
         if (progressCount == progressCountAtStallCheck
@@ -149,7 +161,11 @@ final class Transmission implements Phase, MemoryBudget.Client {
             startDraining();
             return Step.PAUSE;
         }
-        if (admission == Admission.NOT_REQUESTED && budget.needsAdmission(this, request.getMemoryBytes())) {
+        if (admission == Admission.GRANTED && loop.getMonotonicMillis() >= admissionExpiryMillis) {
+            admission = Admission.NOT_REQUESTED;
+        }
+        boolean needsAdmission = budget.needsAdmission(this, request.getMemoryBytes());
+        if (admission == Admission.NOT_REQUESTED && needsAdmission) {
             requestAdmission(request);
         }
         if (admission == Admission.PENDING) {
@@ -158,6 +174,9 @@ final class Transmission implements Phase, MemoryBudget.Client {
         waitingForMemory = !budget.tryReserve(this, request.getMemoryBytes());
         if (waitingForMemory) {
             return Step.PAUSE;
+        }
+        if (needsAdmission) {
+            budget.recordAdmission(this, request.getMemoryBytes(), loop.getMonotonicMillis());
         }
         admission = Admission.NOT_REQUESTED;
         input.skipBytes(Request.HEADER_BYTES);
@@ -178,9 +197,17 @@ final class Transmission implements Phase, MemoryBudget.Client {
 
     private void requestAdmission(Request request) {
         admission = Admission.PENDING;
-        budget.cancelRetry(this);
+        if (waitingForMemory) {
+            budget.wakeNextWaiter(getGroupId());
+            loop.schedule(QUEUE_POSITION_TIMEOUT, () -> {
+                if (isAwaitingAdmission()) {
+                    budget.cancelRetry(this);
+                }
+            });
+        }
         disk.awaitAdmission(request.command() == Protocol.CMD_WRITE, () -> {
             admission = Admission.GRANTED;
+            admissionExpiryMillis = loop.getMonotonicMillis() + ADMISSION_LIFETIME_MILLIS;
             scheduleRetry();
         });
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -25,18 +26,32 @@ final class HeldGroupsTest {
 
     @Test
     void servesAHealthyGroupBesideFiftyHeldOnes() throws IOException {
-        assertHealthyGroupIsServed(false, TIMEOUT);
+        assertHealthyGroupIsServed(false, TIMEOUT, HeldGroupsTest::awaitFillingWrites);
+    }
+
+    /** The first 23 writes need no admission. All others have one, and wait for memory or hold it when the groups stall. */
+    @Test
+    void servesAHealthyGroupBesideFiftyThatStallTogetherAfterTheirAdmission() throws IOException {
+        assertHealthyGroupIsServed(true, TIMEOUT, server -> {
+            await().atMost(TIMEOUT).until(() -> server.admittedHeldWriteCount.get() >= HELD_GROUP_NAMES.size() - 23);
+            server.admitsHeldWrites = false;
+            awaitFillingWrites(server);
+        });
     }
 
     @Test
     @ExpectedToFail(
-            value = "a group that stalls just after it has admitted a write keeps that write's memory",
+            value = "groups that stall one after another, each just after it has admitted a write, keep all the memory",
             withExceptions = AssertionError.class)
     void servesAHealthyGroupBesideFiftyThatStallAfterTheirAdmission() throws IOException {
-        assertHealthyGroupIsServed(true, Duration.ofSeconds(10));
+        assertHealthyGroupIsServed(true, Duration.ofSeconds(10), HeldGroupsTest::awaitFillingWrites);
     }
 
-    private void assertHealthyGroupIsServed(boolean admitsHeldWrites, Duration replyTimeout) throws IOException {
+    private static void awaitFillingWrites(TestServer server) {
+        await().atMost(TIMEOUT).until(() -> server.heldCallCount.get() >= FILLING_WRITE_COUNT);
+    }
+
+    private void assertHealthyGroupIsServed(boolean admitsHeldWrites, Duration replyTimeout, Consumer<TestServer> awaitStall) throws IOException {
         var groupNames =
                 Stream.concat(HELD_GROUP_NAMES.stream(), Stream.of("orders")).toList();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -46,7 +61,7 @@ final class HeldGroupsTest {
                 RawClient held = server.attachClient(groupName + "/data", false);
                 Future<?> _ = executor.submit(() -> held.writeData(0, data));
             }
-            await().atMost(TIMEOUT).until(() -> server.heldCallCount.get() >= FILLING_WRITE_COUNT);
+            awaitStall.accept(server);
             RawClient healthy = server.attachClient(InMemoryGroup.EXPORT_NAME, false);
 
             assertThat(executor.submit(() -> healthy.writeData(0, data)))

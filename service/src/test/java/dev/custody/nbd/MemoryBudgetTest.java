@@ -23,6 +23,7 @@ final class MemoryBudgetTest {
     private static final class RecordingClient implements MemoryBudget.Client {
         int retryCount;
         int stallCheckCount;
+        boolean isAwaitingAdmission;
         UUID groupId = UUID.randomUUID();
 
         @Override
@@ -33,6 +34,11 @@ final class MemoryBudgetTest {
         @Override
         public void scheduleRetry() {
             retryCount++;
+        }
+
+        @Override
+        public boolean isAwaitingAdmission() {
+            return isAwaitingAdmission;
         }
 
         @Override
@@ -203,6 +209,35 @@ final class MemoryBudgetTest {
 
         assertThat(clients.get(0).stallCheckCount).isOne();
         assertThat(clients.get(1).retryCount).isPositive();
+    }
+
+    @Test
+    void keepsHalfOfTheFreeMemoryUntilAdmittedRequestsAreOverdue() {
+        clients.subList(0, 4).forEach(client -> budget.tryReserve(client, 32 * MIB));
+        budget.recordAdmission(clients.get(3), 32 * MIB, 0);
+
+        assertThat(budget.tryReserve(new RecordingClient(), 32 << 10)).isTrue();
+        assertThat(budget.tryReserve(clients.get(4), MIB)).isFalse();
+        budget.removeOverdueAdmissions(RecentAdmissions.OVERDUE_MILLIS - 1);
+        assertThat(clients.get(4).retryCount).isZero();
+        budget.removeOverdueAdmissions(RecentAdmissions.OVERDUE_MILLIS);
+
+        assertThat(clients.get(4).retryCount).isPositive();
+        assertThat(budget.tryReserve(clients.get(4), MIB)).isTrue();
+    }
+
+    @Test
+    void wakesASmallRequestBehindOneThatAwaitsAdmission() {
+        clients.forEach(client -> client.groupId = clients.getFirst().groupId);
+        budget.tryReserve(clients.get(0), 42 * MIB);
+        budget.tryReserve(clients.get(1), 5 * MIB);
+        assertThat(budget.tryReserve(clients.get(2), 4 * MIB)).isFalse();
+        assertThat(budget.tryReserve(clients.get(3), 1)).isFalse();
+        clients.get(2).isAwaitingAdmission = true;
+
+        budget.releaseBytes(clients.get(1), 5 * MIB);
+
+        assertThat(clients.get(3).retryCount).isPositive();
     }
 
     /** Returns how many requests of 1 MiB the client may start. */

@@ -41,6 +41,7 @@ final class TestServer implements GroupClient, AutoCloseable {
 
     final AtomicInteger heldCallCount = new AtomicInteger();
     volatile boolean admitsHeldWrites;
+    final AtomicInteger admittedHeldWriteCount = new AtomicInteger();
     final InMemoryGroup group = new InMemoryGroup(DISK_BYTES);
     final InetSocketAddress address;
     private final ManualGroupClient client = new ManualGroupClient();
@@ -74,11 +75,12 @@ final class TestServer implements GroupClient, AutoCloseable {
     @Override
     public synchronized <R extends GroupReply> CompletableFuture<R> call(
             UUID groupId, GroupRequest<R> request, Duration timeout) {
-        boolean isAnswered = request instanceof GroupRequest.Attach
-                || (admitsHeldWrites && request instanceof GroupRequest.AwaitAdmission);
-        if (!groupId.equals(Names.deriveGroupId("orders")) && !isAnswered) {
-            heldCallCount.incrementAndGet();
-            return new CompletableFuture<>();
+        if (!groupId.equals(Names.deriveGroupId("orders")) && !(request instanceof GroupRequest.Attach)) {
+            if (!admitsHeldWrites || !(request instanceof GroupRequest.AwaitAdmission)) {
+                heldCallCount.incrementAndGet();
+                return new CompletableFuture<>();
+            }
+            admittedHeldWriteCount.incrementAndGet();
         }
         CompletableFuture<R> future = client.call(groupId, request, timeout);
         setStalled(stalled);
