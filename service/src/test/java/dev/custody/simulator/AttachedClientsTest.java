@@ -130,6 +130,35 @@ final class AttachedClientsTest {
         assertThat(outcomes).containsExactlyInAnyOrder(Outcome.REFUSED, Outcome.DONE);
     }
 
+    /** The log does not list a client that names an epoch, so only the gateways' answers can reveal it. */
+    @Test
+    void refusesEitherTheRestoreOrAClientWithEpochThatAttachesWhileAnotherNodeDelaysTheCheck() {
+        Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
+        for (int stepCount = 0; stepCount < 400; stepCount++) {
+            GroupRequest.Attempt attempt = createAttempt(north, false);
+            String exportName = EXPORT_NAME + "@" + north.awaitStatus(GROUP_NAME).epoch();
+            var restore = new GroupRequest.Change(attempt, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId), false);
+            var reply = gateway.getProcess().client().call(Names.deriveGroupId(GROUP_NAME), restore, Site.RECOVERY_TIMEOUT);
+
+            pair.scheduler.runFor(Duration.ofNanos(100_000L * stepCount));
+            controller.getProcess().loop().pause();
+            CompletableFuture<AttachResult> attach = requestAttach(exportName, Duration.ofMillis(100));
+            pair.scheduler.runFor(Duration.ofMillis(200));
+            controller.getProcess().loop().resume();
+
+            CommandResult result = awaitResult(reply).result();
+            outcomes.add(result.outcome());
+            if (awaitResult(attach) instanceof AttachResult.Attached(var client)) {
+                assertThat(result.outcome()).as("stepCount=%d", stepCount).isEqualTo(Outcome.REFUSED);
+                closeClient(client);
+            }
+            if (result.backupId() != null) {
+                runChange(JobAction.DELETE_BACKUP, result.backupId(), false, false);
+            }
+        }
+        assertThat(outcomes).containsExactlyInAnyOrder(Outcome.REFUSED, Outcome.DONE);
+    }
+
     @Test
     void refusesAndNamesAWriterWhoseNodeHasRestartedUntilForced() {
         attachAndWrite();
@@ -326,6 +355,10 @@ final class AttachedClientsTest {
     }
 
     private CompletableFuture<DiskHandle> startAttach(String exportName, Duration delay) {
+        return requestAttach(exportName, delay).thenApply(attached -> ((AttachResult.Attached) attached).handle());
+    }
+
+    private CompletableFuture<AttachResult> requestAttach(String exportName, Duration delay) {
         var result = new CompletableFuture<AttachResult>();
         SimulatedNode.NodeProcess process = gateway.getProcess();
         process.loop()
@@ -333,7 +366,7 @@ final class AttachedClientsTest {
                         delay,
                         () -> process.gateway()
                                 .attachDisk(ExportName.parseName(exportName), CLIENT_ADDRESS, result::complete));
-        return result.thenApply(attached -> ((AttachResult.Attached) attached).handle());
+        return result;
     }
 
     private DiskError tryRead(DiskHandle client) {
