@@ -36,8 +36,8 @@ final class RemoteNode {
     private long ticksSinceReceive = Ticks.TIMEOUT;
     private boolean hasNodeHeartbeats;
 
-    /** Set from a bulk connection's stall until the next control connection, so that a path that loses large packets stays cut. */
-    private boolean padsHandshakes;
+    /** Counts while the node's heartbeats arrive and the control connection is down. */
+    private long failedDialTicks;
 
     /** On the link, only bulk handshakes are padded. This counts from a stall until one of them succeeds, and is otherwise 0. */
     private long bulkStallTicks;
@@ -155,6 +155,10 @@ final class RemoteNode {
         if (controlDialer.isConnected()) {
             ticksSinceReceive = Math.min(ticksSinceReceive, remoteSilentTicks);
         }
+        failedDialTicks = hasNodeHeartbeats && !controlDialer.isConnected() ? failedDialTicks + 1 : 0;
+        if (failedDialTicks == Ticks.BULK_STALL_TIMEOUT && scope == Transport.Scope.REGION) {
+            LOG.warn("cannot connect to node {} although its heartbeats arrive; check the MTU and the firewall", name);
+        }
         acceptedConnections.removeIf(connection -> !connection.isOpen());
         acceptedConnections.forEach(connection -> connection.handleTick(remoteSilentTicks));
         controlDialer.handleTick(remoteSilentTicks);
@@ -172,7 +176,6 @@ final class RemoteNode {
         }
         if (bulkDialers.stream().anyMatch(Dialer::isStalled)) {
             LOG.warn("disconnecting from node {}: it answers heartbeats but receives no data; check the MTU", name);
-            padsHandshakes = true;
             controlDialer.closeChannels();
             dialControl();
         } else if (controlDialer.isDialDue()) {
@@ -208,7 +211,6 @@ final class RemoteNode {
     }
 
     private void handleControlEstablished() {
-        padsHandshakes = false;
         recordEstablished();
         bulkDialers.forEach(this::startDial);
     }
@@ -221,6 +223,8 @@ final class RemoteNode {
     private void startDial(Dialer dialer) {
         if (address != null && regionIds != null) {
             boolean isBulk = !dialer.equals(controlDialer);
+            // Inside a region, a path that loses large packets must stay cut: each reconnection would stall writes again.
+            boolean isPadded = scope == Transport.Scope.REGION ? !isBulk : isBulk && bulkStallTicks > 0;
             var handshake = new Handshake(
                     regionIds.local(),
                     localNode,
@@ -228,7 +232,7 @@ final class RemoteNode {
                     shardIndex,
                     isBulk,
                     dialer.usesBulkLoop(),
-                    padsHandshakes || (isBulk && bulkStallTicks > 0) ? new byte[Handshake.PADDING_BYTES] : null);
+                    isPadded ? new byte[Handshake.PADDING_BYTES] : null);
             dialer.dialTarget(new Dialer.Target(address, regionIds, handshake));
         }
     }

@@ -239,11 +239,34 @@ final class TransportFaultTest {
         regionNode.sendMessage("raw", new Payload(1, true, new byte[16 << 10]));
 
         await().atMost(Ticks.DURATION.multipliedBy(Ticks.BULK_TIMEOUT))
-                .pollDelay(Duration.ZERO)
-                .pollInterval(Duration.ofMillis(1))
-                .until(() -> acceptsLargeHandshake(listener));
+                .until(() -> !regionNode.<Boolean>queryNetwork(network -> network.isConnected("raw")));
+        assertThat(readControlHandshake(listener)).hasSizeGreaterThan(JUMBO_FRAME_BYTES);
         assertThat(regionNode.<Boolean>queryNetwork(network -> network.isConnected("raw")))
                 .isFalse();
+    }
+
+    /** Log entries use the control connection. If a small handshake restored it, the next entry would stall it again. */
+    @Test
+    void redialsWithLargeHandshakeAfterAControlConnectionStallsInsideARegion() throws Exception {
+        var regionNode = new TestNode(new NodeId("a", 1), Transport.Scope.REGION, 0);
+        sockets.add(regionNode);
+        ServerSocket listener = openListener(regionNode);
+        RawPeer control = establishDial(listener, false);
+        regionNode.sendMessage("raw", new Payload(1, false, new byte[16 << 10]));
+        await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(1)).until(() -> control.readFrame() == null);
+
+        assertThat(readControlHandshake(listener)).hasSizeGreaterThan(JUMBO_FRAME_BYTES);
+    }
+
+    private static byte[] readControlHandshake(ServerSocket listener) throws IOException {
+        while (true) {
+            try (var peer = new RawPeer(listener.accept())) {
+                byte[] body = peer.readFrame();
+                if (body != null && Handshake.decodeBody(body).shardIndex() == TestNode.SHARD_INDEX && !Handshake.decodeBody(body).bulk()) {
+                    return body;
+                }
+            }
+        }
     }
 
     private ServerSocket openListener() throws IOException {
