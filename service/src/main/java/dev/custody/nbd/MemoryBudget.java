@@ -186,7 +186,8 @@ final class MemoryBudget {
 
     private boolean fitsBypass(UUID groupId, long byteCount) {
         long newBypassBytes = bypassBytesByGroup.getOrDefault(groupId, 0L) + byteCount;
-        return newBypassBytes <= BYPASS_BYTES_PER_GROUP && newBypassBytes <= computeFreeBytes(groupId, byteCount) - byteCount;
+        return newBypassBytes <= BYPASS_BYTES_PER_GROUP
+                && newBypassBytes <= computeFreeBytes(groupId, byteCount) - byteCount;
     }
 
     /** For a large request, recent admissions count twice. Groups that stall together thus take only half of what was free. */

@@ -45,7 +45,11 @@ public final class NbdServer {
         Channel listener = loops.openClientListener(address, channel -> acceptChannel(channel, security));
         for (ShardEndpoint shard : shards) {
             shard.loop().scheduleRepeatedly(clientTimeout, shard.budget()::evictStalledClients);
-            shard.loop().scheduleRepeatedly(ADMISSION_CHECK_INTERVAL, () -> shard.budget().removeOverdueAdmissions(shard.loop().getMonotonicMillis()));
+            shard.loop()
+                    .scheduleRepeatedly(
+                            ADMISSION_CHECK_INTERVAL,
+                            () -> shard.budget()
+                                    .removeOverdueAdmissions(shard.loop().getMonotonicMillis()));
         }
         return (InetSocketAddress) listener.localAddress();
     }

@@ -275,8 +275,8 @@ final class Negotiation implements Phase {
             sendAnswer(answer);
             return;
         }
-        connection.addEndListener(
-                hasReceivedDisconnect -> shard.loop().execute(hasReceivedDisconnect ? handle::closeHandle : handle::abortHandle));
+        connection.addEndListener(hasReceivedDisconnect ->
+                shard.loop().execute(hasReceivedDisconnect ? handle::closeHandle : handle::abortHandle));
         channel.closeFuture().addListener(_ -> shard.loop().execute(connection::recordEnd));
         shard.loop().adoptChannel(channel, () -> {
             channel.writeAndFlush(answer);

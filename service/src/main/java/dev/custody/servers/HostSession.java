@@ -177,12 +177,15 @@ final class HostSession {
         return !Set.copyOf(listAssignedServers()).containsAll(listPossiblyRunningServers());
     }
 
-    /** Omits paused servers, and all those of a host that does not answer. */
+    /** Omits paused servers, failed ones unless the group is stopping, and all those of a host that does not answer. */
     List<String> listRunningServers() {
         if (!isResponding(PlanExecution.STOP_RESPONSE_TIMEOUT)) {
             return List.of();
         }
-        return runningServers.stream().filter(name -> !isPaused(name)).toList();
+        return runningServers.stream()
+                .filter(name -> !hasState(name, ServerCondition.State.PAUSED))
+                .filter(name -> directive.stopsGroup() || !hasState(name, ServerCondition.State.FAILED))
+                .toList();
     }
 
     /** Returns the servers last reported as running and, until the host has settled, all that it may be starting. */
@@ -214,11 +217,10 @@ final class HostSession {
                 : new ServerCondition(name, host, ServerCondition.State.UNKNOWN, "the host does not answer");
     }
 
-    private boolean isPaused(String name) {
+    private boolean hasState(String name, ServerCondition.State state) {
         return report != null
                 && report.conditions().stream()
-                        .anyMatch(condition ->
-                                condition.name().equals(name) && condition.state() == ServerCondition.State.PAUSED);
+                        .anyMatch(condition -> condition.name().equals(name) && condition.state() == state);
     }
 
     private boolean isResponding(Duration responseTimeout) {

@@ -223,7 +223,8 @@ final class RemoteNode {
     private void startDial(Dialer dialer) {
         if (address != null && regionIds != null) {
             boolean isBulk = !dialer.equals(controlDialer);
-            // Inside a region, a path that loses large packets must stay cut: each reconnection would stall writes again.
+            // Inside a region, a path that loses large packets must stay cut: each reconnection would stall writes
+            // again.
             boolean isPadded = scope == Transport.Scope.REGION ? !isBulk : isBulk && bulkStallTicks > 0;
             var handshake = new Handshake(
                     regionIds.local(),

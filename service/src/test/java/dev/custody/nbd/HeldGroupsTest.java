@@ -51,7 +51,8 @@ final class HeldGroupsTest {
         await().atMost(TIMEOUT).until(() -> server.heldCallCount.get() >= FILLING_WRITE_COUNT);
     }
 
-    private void assertHealthyGroupIsServed(boolean admitsHeldWrites, Duration replyTimeout, Consumer<TestServer> awaitStall) throws IOException {
+    private void assertHealthyGroupIsServed(
+            boolean admitsHeldWrites, Duration replyTimeout, Consumer<TestServer> awaitStall) throws IOException {
         var groupNames =
                 Stream.concat(HELD_GROUP_NAMES.stream(), Stream.of("orders")).toList();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();

@@ -406,6 +406,7 @@ class ShardSupervisorTest {
         assertThat(listConditions()).singleElement().asString().contains("pending", "starting");
         scheduler.runFor(Duration.ofMinutes(1));
         assertThat(listConditions()).singleElement().asString().contains("failed", "the monitor does not answer");
+        assertThat(supervisors.get("a").listRunningServers(GROUP_ID)).isEmpty();
         drivers.get("b").failsInspections = false;
         scheduler.runFor(SETTLE_DURATION);
 

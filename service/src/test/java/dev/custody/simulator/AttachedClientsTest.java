@@ -136,9 +136,12 @@ final class AttachedClientsTest {
         Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
         for (int stepCount = 0; stepCount < 400; stepCount++) {
             GroupRequest.Attempt attempt = createAttempt(north, false);
-            String exportName = EXPORT_NAME + "@" + north.awaitStatus(GROUP_NAME).epoch();
-            var restore = new GroupRequest.Change(attempt, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId), false);
-            var reply = gateway.getProcess().client().call(Names.deriveGroupId(GROUP_NAME), restore, Site.RECOVERY_TIMEOUT);
+            String exportName =
+                    EXPORT_NAME + "@" + north.awaitStatus(GROUP_NAME).epoch();
+            var restore = new GroupRequest.Change(
+                    attempt, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId), false);
+            var reply =
+                    gateway.getProcess().client().call(Names.deriveGroupId(GROUP_NAME), restore, Site.RECOVERY_TIMEOUT);
 
             pair.scheduler.runFor(Duration.ofNanos(100_000L * stepCount));
             controller.getProcess().loop().pause();

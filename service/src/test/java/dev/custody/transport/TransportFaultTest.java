@@ -253,7 +253,9 @@ final class TransportFaultTest {
         ServerSocket listener = openListener(regionNode);
         RawPeer control = establishDial(listener, false);
         regionNode.sendMessage("raw", new Payload(1, false, new byte[16 << 10]));
-        await().atMost(Duration.ofMinutes(1)).pollInterval(Duration.ofMillis(1)).until(() -> control.readFrame() == null);
+        await().atMost(Duration.ofMinutes(1))
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> control.readFrame() == null);
 
         assertThat(readControlHandshake(listener)).hasSizeGreaterThan(JUMBO_FRAME_BYTES);
     }
@@ -262,7 +264,9 @@ final class TransportFaultTest {
         while (true) {
             try (var peer = new RawPeer(listener.accept())) {
                 byte[] body = peer.readFrame();
-                if (body != null && Handshake.decodeBody(body).shardIndex() == TestNode.SHARD_INDEX && !Handshake.decodeBody(body).bulk()) {
+                if (body != null
+                        && Handshake.decodeBody(body).shardIndex() == TestNode.SHARD_INDEX
+                        && !Handshake.decodeBody(body).bulk()) {
                     return body;
                 }
             }
