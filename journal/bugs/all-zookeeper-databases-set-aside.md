@@ -10,5 +10,5 @@
   on every member.
 - **`First digest mismatch` after a wipe** has a harmless cause. A leader sends a fuzzy snapshot without the zxid at which it ends, so the follower compares
   digests while it replays transactions that the snapshot already holds. If an epoch starts among those, that one member sets its database aside at its next
-  start, and copies the leader's. Neither was reproduced.
+  start, and copies the leader's. The latter was not reproduced. For the former, see `zookeeper-errors-without-effect.md`.
 - **Test.** `AdmissionTest`, the rows `N N 0` and `0 0 0`.

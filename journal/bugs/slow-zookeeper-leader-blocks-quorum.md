@@ -9,4 +9,4 @@
 - **Failed attempt.** Discarding only the votes passed the test, but not on real processes: the stuck leader's answers still counted as a better candidate, and
   interrupted the election's final wait each time.
 - **Cost.** A follower whose synchronization with a healthy leader fails rejoins 4 s later.
-- **Test.** `EmbeddedMemberTest.electsAnotherLeaderWhileWinnersDiskHangs`.
+- **Tests.** `EmbeddedMemberTest.electsAnotherLeaderWhileWinnersDiskHangs`, and `StuckLeaderElectionTest` for the final wait.
