@@ -125,6 +125,11 @@ final class GuardedPeer extends QuorumPeer {
     }
 
     @Override
+    public QuorumCnxManager createCnxnManager() {
+        return new ElectionConnections(this);
+    }
+
+    @Override
     protected Election createElectionAlgorithm(int electionAlgorithm) {
         QuorumCnxManager connections = createCnxnManager();
         connections.listener.start();

@@ -112,7 +112,7 @@ final class RecoveryPort implements Closeable {
     }
 
     /** A socket keeps its descriptor until the thread that is blocked on it has run, so this waits for that thread. */
-    private static void stopSender(Thread sender) {
+    static void stopSender(Thread sender) {
         sender.interrupt();
         try {
             sender.join();

@@ -1,5 +1,7 @@
 package dev.custody.control.ensemble;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,14 +12,15 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Connections that never identify themselves must not keep a member out. */
 final class MemberPortLimitTest extends EnsembleFixture {
@@ -53,9 +56,6 @@ final class MemberPortLimitTest extends EnsembleFixture {
 
     /** A member closes a connection whose first message has an unknown version, as soon as it reads that. */
     @Test
-    @ExpectedToFail(
-            value = "the election port reads one connection's first message at a time, and waits 2.5 s for each",
-            withExceptions = AssertionError.class)
     void readsAnElectionConnectionBehindIdleOnes() throws IOException {
         int port = ensemble.getEnsemble().findMember("a").electionPort();
         for (int index = 0; index < 20; index++) {
@@ -67,6 +67,34 @@ final class MemberPortLimitTest extends EnsembleFixture {
         new DataOutputStream(newest.getOutputStream()).writeLong(-1);
 
         assertThatNoException().isThrownBy(() -> newest.getInputStream().read());
+    }
+
+    /** A member answers a connection that it adopts with its last vote. */
+    @Test
+    void olderElectionConnectionDoesNotReplaceNewerOne() throws Exception {
+        ensemble.stopMembers("c");
+        createZnode("a", "written");
+        int port = ensemble.getEnsemble().findMember("a").electionPort();
+        openSocket(port);
+        openSocket(port);
+
+        assertThat(identifyAsMemberC(sockets.getLast())).isNotNegative();
+        assertThat(identifyAsMemberC(sockets.getFirst())).isEqualTo(-1);
+    }
+
+    /** Returns the first byte of the response, or -1 if the connection is closed. */
+    private int identifyAsMemberC(Socket socket) throws IOException {
+        ZooKeeperMember member = ensemble.getEnsemble().findMember("c");
+        byte[] address = (member.host() + ":" + member.electionPort()).getBytes(UTF_8);
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES + address.length)
+                        .putLong(QuorumCnxManager.PROTOCOL_VERSION_V1)
+                        .putLong(ensemble.getEnsemble().getServerId(member))
+                        .putInt(address.length)
+                        .put(address)
+                        .array());
+        socket.setSoTimeout((int) TestEnsemble.TIMEOUT.toMillis());
+        return socket.getInputStream().read();
     }
 
     /** Only the leader listens on its quorum port. */
