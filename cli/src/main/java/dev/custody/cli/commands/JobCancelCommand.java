@@ -41,10 +41,21 @@ final class JobCancelCommand extends ClusterCommand {
         }
         job = cancelJobs(cluster, jobs).mergeParts();
         new JobReport(job).printResult(output);
-        // `resync apply` submits no stand-down after a cancelled takeover.
+        // `resync apply` submits no stand-down after a cancelled takeover, unless it had stopped waiting for that.
         boolean mayMissGroups = jobs.missingGroupCount() > 0
-                && !(jobs.failures().isEmpty() && ResyncApplyCommand.isCancelledTakeover(job));
+                && !(jobs.failures().isEmpty()
+                        && ResyncApplyCommand.isCancelledTakeover(job)
+                        && !hasStandDowns(cluster, jobs.requestId()));
         return (job.finished() || changeOptions.noWait) && !mayMissGroups ? ExitCode.DONE : ExitCode.INCOMPLETE;
+    }
+
+    private boolean hasStandDowns(ClusterClient cluster, String requestId) {
+        boolean isSubmitted = RequestJobs.findJobs(jobReference.restrictClient(cluster), requestId).parts().stream()
+                .anyMatch(part -> part.action().isStandDown());
+        if (isSubmitted) {
+            output.printWarning("the plan's stand-downs were submitted meanwhile; repeat the cancellation");
+        }
+        return isSubmitted;
     }
 
     private RequestJobs cancelJobs(ClusterClient cluster, RequestJobs jobs) {
@@ -52,8 +63,7 @@ final class JobCancelCommand extends ClusterCommand {
                 .map(job -> cluster.getRegion(job.region()).cancelJob(job.requestId()))
                 .toList();
         if (parts.getFirst().planGroupCount() != null) {
-            RequestJobs.findPlanTakeovers(jobReference.restrictClient(cluster), jobs.requestId()).stream()
-                    .filter(takeover -> !takeover.finished())
+            RequestJobs.findPlanTakeovers(jobReference.restrictClient(cluster), jobs.requestId())
                     .forEach(takeover -> cluster.getRegion(takeover.region()).cancelJob(takeover.requestId()));
         }
         return jobs.withParts(

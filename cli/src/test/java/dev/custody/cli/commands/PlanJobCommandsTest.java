@@ -6,8 +6,12 @@ import static dev.custody.cli.ApiSamples.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.Json;
+import dev.custody.api.model.PlanRow;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
 import dev.custody.model.JobAction;
@@ -96,6 +100,41 @@ class PlanJobCommandsTest {
 
         assertThat(cluster.north.listRequests(JOB_PATH + "/cancel")).hasSize(1);
         assertThat(cluster.south.listRequests(JOB_PATH + "/cancel")).hasSize(1);
+    }
+
+    @Test
+    void cancelsRetriesOfFinishedTakeover() {
+        setSouthJob(Outcome.REFUSED, Map.of());
+        String takeoverPath = JOB_PATH + PlanRow.TAKEOVER_SUFFIX;
+        JobView takeover = createTakeover(Outcome.REFUSED);
+        List.of(takeoverPath, takeoverPath + "/cancel").forEach(path -> cluster.south.setHandler(path, _ -> takeover));
+
+        assertThat(cluster.runCommand("job cancel", REQUEST_ID).exitCode()).isEqualTo(ExitCode.DONE);
+
+        assertThat(cluster.south.listRequests(takeoverPath + "/cancel")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 4"})
+    void reportsStandDownsThatWereSubmittedWhileTakeoverWasCancelled(boolean isSubmitted, int expectedExitCode) {
+        String takeoverPath = JOB_PATH + PlanRow.TAKEOVER_SUFFIX;
+        List.of(JOB_PATH, JOB_PATH + "/cancel")
+                .forEach(path -> cluster.north.setHandler(path, _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "none")));
+        cluster.south.setHandler(takeoverPath, _ -> createTakeover(Outcome.RUNNING));
+        cluster.south.setHandler(takeoverPath + "/cancel", _ -> {
+            if (isSubmitted) {
+                setSouthJob(Outcome.RUNNING, Map.of());
+            }
+            return createTakeover(Outcome.CANCELLED);
+        });
+
+        assertThat(cluster.runCommand("job cancel", REQUEST_ID).exitCode()).isEqualTo(expectedExitCode);
+    }
+
+    private static JobView createTakeover(Outcome outcome) {
+        ObjectNode job = Json.MAPPER.valueToTree(
+                createJob("south", JobAction.TAKEOVER, 2, Map.of(), createResult("a", outcome)));
+        return Json.MAPPER.convertValue(job.put("request_id", REQUEST_ID + PlanRow.TAKEOVER_SUFFIX), JobView.class);
     }
 
     @Test

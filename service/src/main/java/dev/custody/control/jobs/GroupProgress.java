@@ -5,7 +5,7 @@ import dev.custody.model.Outcome;
 
 /**
  * The state of one group in a job. The transitions are QUEUED to RUNNING to a result, QUEUED to CANCELLED, and from a
- * retryable result back to QUEUED.
+ * retryable result to CANCELLED or back to QUEUED.
  *
  * @param generation like {@code term}, recorded by the dispatch of the current attempt
  * @param result its {@code peerTakeoverId} is the first one that any attempt saw
@@ -38,10 +38,14 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
     }
 
     boolean isRetryable() {
-        return getOutcome() == Outcome.INTERRUPTED
-                || (getOutcome() == Outcome.REFUSED
-                        && result.reason() != null
-                        && result.reason().isRetryable());
+        return isRetryable(result);
+    }
+
+    /** Returns the result to log for the primary's answer, which leaves nothing to retry after a cancellation. */
+    CommandResult resolveAnswer(CommandResult answer) {
+        return cancelRequested && answer.outcome() == Outcome.REFUSED && isRetryable(answer)
+                ? cancelRetry(answer)
+                : answer;
     }
 
     GroupProgress applyDispatch(int controllerGeneration, long groupTerm) {
@@ -70,7 +74,7 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
         return isRetryable() ? new GroupProgress(nextAttempt, 0, 0, false, replaceOutcome(Outcome.QUEUED, "")) : this;
     }
 
-    GroupProgress applyCancel() {
+    GroupProgress applyCancel(boolean endsRetries) {
         return switch (getOutcome()) {
             // No command of a queued attempt has been sent, so there is none to abort.
             case QUEUED ->
@@ -81,8 +85,25 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
                         false,
                         replaceOutcome(Outcome.CANCELLED, "cancelled while queued; nothing was changed"));
             case RUNNING -> new GroupProgress(attempt, generation, term, true, result);
-            default -> this;
+            default ->
+                endsRetries && isRetryable()
+                        ? new GroupProgress(attempt, generation, term, false, cancelRetry(result))
+                        : this;
         };
+    }
+
+    private static boolean isRetryable(CommandResult result) {
+        return result.outcome() == Outcome.INTERRUPTED
+                || (result.outcome() == Outcome.REFUSED
+                        && result.reason() != null
+                        && result.reason().isRetryable());
+    }
+
+    private CommandResult cancelRetry(CommandResult retryable) {
+        return replaceOutcome(
+                Outcome.CANCELLED,
+                "cancelled after its attempt was %s; nothing was changed"
+                        .formatted(retryable.outcome() == Outcome.REFUSED ? "refused" : "interrupted"));
     }
 
     private CommandResult replaceOutcome(Outcome outcome, String message) {

@@ -106,7 +106,7 @@ public record Job(
                 end.supersededIndexes().forEach(groupIndex -> unprotected.replace(groupIndex, Reprotection.SUPERSEDED));
             }
             case JobEvent.Progress progress -> applyProgress(progress, updated, unprotected);
-            case JobEvent.Cancel _ -> updated.replaceAll(GroupProgress::applyCancel);
+            case JobEvent.Cancel cancel -> updated.replaceAll(group -> group.applyCancel(cancel.endsRetries()));
             case JobEvent.Retry retry -> {
                 nextAttempt = retry.attempt();
                 updated.replaceAll(group -> group.applyRetry(retry.attempt()));

@@ -21,9 +21,13 @@ public sealed interface JobEvent {
     @Stored("Retry")
     record Retry(@Stored("attempt") int attempt) implements JobEvent {}
 
-    /** Cancels the queued groups, and has the controller abort the running ones. */
+    /**
+     * Cancels the queued groups, and has the controller abort the running ones.
+     *
+     * @param endsRetries cancels the retryable groups too; false in the logs of 0.2.0, where a retry may follow
+     */
     @Stored("Cancel")
-    record Cancel() implements JobEvent {}
+    record Cancel(@Stored("endsRetries") boolean endsRetries) implements JobEvent {}
 
     /**
      * Changes the link priority of a resync's transfers.

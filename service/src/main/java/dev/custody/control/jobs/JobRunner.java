@@ -162,14 +162,14 @@ final class JobRunner {
     }
 
     private @Nullable JobEvent collectEvent(Job knownJob) {
-        JobEvent.Progress progress =
-                collectProgress(knownJob.definition().parameters().action());
+        JobEvent.Progress progress = collectProgress(knownJob);
         return progress.dispatches().isEmpty() && progress.completions().isEmpty()
                 ? poller.collectAnswers(knownJob)
                 : progress;
     }
 
-    private JobEvent.Progress collectProgress(JobAction action) {
+    private JobEvent.Progress collectProgress(Job knownJob) {
+        JobAction action = knownJob.definition().parameters().action();
         List<JobEvent.Dispatch> dispatches = new ArrayList<>();
         List<JobEvent.Completion> completions = new ArrayList<>();
         int messageLength = 0;
@@ -181,7 +181,10 @@ final class JobRunner {
                     && completions.size() < MAX_BATCH_SIZE
                     && messageLength < MAX_BATCH_MESSAGE_LENGTH) {
                 boolean awaitsProtection = action.isStandDown() && task.answer.outcome() == Outcome.DONE;
-                completions.add(new JobEvent.Completion(entry.getKey(), task.answer, awaitsProtection));
+                completions.add(new JobEvent.Completion(
+                        entry.getKey(),
+                        knownJob.groups().get(entry.getKey()).resolveAnswer(task.answer),
+                        awaitsProtection));
                 messageLength += task.answer.message().length();
             }
         }

@@ -72,10 +72,11 @@ public final class JobSubmitter {
     public Job cancelJob(Job job) {
         return appendWhile(
                 job,
-                new JobEvent.Cancel(),
+                new JobEvent.Cancel(true),
                 current -> current.attempt() == job.attempt()
                         && current.groups().stream()
-                                .anyMatch(group -> !group.isFinished() && !group.cancelRequested()));
+                                .anyMatch(group ->
+                                        group.isRetryable() || (!group.isFinished() && !group.cancelRequested())));
     }
 
     /** Does nothing once a priority has been set, so that a resent submission does not undo a later change. */

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobControllerTest {
     @Test
@@ -115,6 +116,31 @@ class JobControllerTest {
         assertThat(simulation.listOutcomes().getFirst()).isEqualTo(Outcome.DONE);
         assertThat(simulation.countOutcome(Outcome.CANCELLED)).isEqualTo(999);
         simulation.checkOutcomesAreTruthful();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelEndsRetriesOfRefusedGroup(boolean isRefusedFirst) {
+        JobSimulation simulation = new JobSimulation(4, 1);
+        ModelPrimaries.Primary primary = simulation.primaries.getFirst();
+        primary.peerReachable = false;
+        simulation.submitJob(1);
+        simulation.startController();
+        if (isRefusedFirst) {
+            simulation.finishJob();
+        } else {
+            simulation.scheduler.runUntil(
+                    "the dispatch", () -> simulation.countOutcome(Outcome.RUNNING) == 1, Duration.ofMinutes(1));
+        }
+
+        simulation.submitter.cancelJob(simulation.getJob());
+        simulation.finishJob();
+        primary.peerReachable = true;
+        simulation.submitJob(2);
+        simulation.finishJob();
+
+        assertThat(simulation.listOutcomes()).containsExactly(Outcome.CANCELLED);
+        assertThat(primary.stoodDown).isFalse();
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Random;
 import java.util.UUID;
@@ -92,7 +93,7 @@ class ZooKeeperJobStoreTest {
         assertThat(store.appendEvent(initial, createInterruption(oldGeneration)))
                 .isEqualTo(AppendResult.FENCED);
         assertThat(store.appendEvent(initial, createInterruption(generation))).isEqualTo(AppendResult.APPENDED);
-        assertThat(store.appendEvent(initial, new JobEvent.Cancel())).isEqualTo(AppendResult.CONFLICT);
+        assertThat(store.appendEvent(initial, new JobEvent.Cancel(true))).isEqualTo(AppendResult.CONFLICT);
         assertThat(store.findJob("job"))
                 .isEqualTo(initial.applyEvent(createInterruption(generation)))
                 .isEqualTo(new ZooKeeperJobStore(curator).findJob("job"));
@@ -106,7 +107,7 @@ class ZooKeeperJobStoreTest {
         assertThat(store.listUnfinishedJobs()).isEmpty();
         store.appendEvent(store.findJob("job"), new JobEvent.Retry(2));
         assertThat(store.listUnfinishedJobs()).containsExactly("job");
-        store.appendEvent(store.findJob("job"), new JobEvent.Cancel());
+        store.appendEvent(store.findJob("job"), new JobEvent.Cancel(true));
         assertThat(store.listUnfinishedJobs()).isEmpty();
         assertThat(store.findJob("job").groups().getFirst().getOutcome()).isEqualTo(Outcome.CANCELLED);
     }
@@ -120,9 +121,9 @@ class ZooKeeperJobStoreTest {
         assertThat(store.findJob("job")).isEqualTo(initial.applyEvent(interruption));
 
         curator.delete().forPath("/jobs/records/job/0");
-        curator.create().forPath("/jobs/records/job/0", JobCodec.encode(new JobEvent.Cancel()));
+        curator.create().forPath("/jobs/records/job/0", JobCodec.encode(new JobEvent.Cancel(true)));
 
-        assertThat(store.findJob("job")).isEqualTo(initial.applyEvent(new JobEvent.Cancel()));
+        assertThat(store.findJob("job")).isEqualTo(initial.applyEvent(new JobEvent.Cancel(true)));
     }
 
     @Test
@@ -191,7 +192,7 @@ class ZooKeeperJobStoreTest {
     }
 
     private void cancelJob(String requestId) {
-        store.appendEvent(store.findJob(requestId), new JobEvent.Cancel());
+        store.appendEvent(store.findJob(requestId), new JobEvent.Cancel(true));
     }
 
     /** Runs a round before and after {@code elapsedTime}. */
@@ -227,6 +228,17 @@ class ZooKeeperJobStoreTest {
         store.appendEvent(store.findJob("job"), new JobEvent.Retry(2));
 
         new JobSubmitter(store).cancelJob(firstAttempt);
+
+        assertThat(store.findJob("job").groups().getFirst().getOutcome()).isEqualTo(Outcome.QUEUED);
+    }
+
+    @Test
+    void replaysRetryAfterCancelOfEarlierRelease() throws IOException {
+        store.createJob(createDefinition("job", 1));
+        store.appendEvent(store.findJob("job"), createInterruption(store.claimGeneration()));
+        byte[] storedCancel = JobCodec.encode(List.of("Cancel", Map.of()));
+        store.appendEvent(store.findJob("job"), JobCodec.decode(storedCancel, JobEvent.class));
+        store.appendEvent(store.findJob("job"), new JobEvent.Retry(2));
 
         assertThat(store.findJob("job").groups().getFirst().getOutcome()).isEqualTo(Outcome.QUEUED);
     }
