@@ -1,10 +1,12 @@
 package dev.custody.control;
 
 import dev.custody.control.ensemble.History;
+import dev.custody.control.ensemble.RecoveryIds;
 import dev.custody.model.Placement;
 import dev.custody.replication.GroupRecovery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.zookeeper.data.Stat;
@@ -40,7 +42,9 @@ final class RecoveryFence {
         if (isGenerationOutdated) {
             isGenerationOutdated = false;
             try {
-                generation = fetchGeneration();
+                long presentGeneration = fetchGeneration();
+                createRecoveryIds(presentGeneration);
+                generation = presentGeneration;
                 StoreClient.awaitResult(caches.placements().synchronizeValues());
             } catch (RegionException unavailable) {
                 isGenerationOutdated = true;
@@ -57,6 +61,13 @@ final class RecoveryFence {
     private long fetchGeneration() {
         Stat stat = StoreClient.callStore(() -> curator.setData().forPath(Znodes.REGION));
         return History.extractGeneration(stat.getMzxid());
+    }
+
+    /** The first node's ID of each generation stays. */
+    private void createRecoveryIds(long lastGeneration) {
+        LongStream.rangeClosed(1, lastGeneration)
+                .mapToObj(RecoveryIds::formatPath)
+                .forEach(path -> StoreClient.tryWrite(() -> curator.create().forPath(path, RecoveryIds.generateId())));
     }
 
     private List<Placement> listUnfenced() {

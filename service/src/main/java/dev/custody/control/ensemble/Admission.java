@@ -4,6 +4,7 @@ import dev.custody.control.ensemble.MemberReport.Phase;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -117,7 +118,28 @@ sealed interface Admission {
         return namesByRegion.size() > 1
                 ? "the members' data directories belong to different regions, by region_id: %s; stop the members that have an outdated one"
                         .formatted(namesByRegion)
-                : null;
+                : describeRecoveryConflict(reports);
+    }
+
+    /** Nothing orders two recoveries of which neither knew the other. Even a majority may include an old disk. */
+    private static @Nullable String describeRecoveryConflict(Collection<MemberReport> reports) {
+        Map<String, History> historiesByName = new TreeMap<>();
+        for (MemberReport report : reports) {
+            if (report.history() != null) {
+                historiesByName.put(report.name(), report.history());
+            }
+        }
+        History newest =
+                historiesByName.values().stream().max(History::compareTo).orElse(History.NONE);
+        if (historiesByName.values().stream().allMatch(newest::includesRecoveriesOf)) {
+            return null;
+        }
+        Map<List<String>, List<String>> namesByRecoveries = new LinkedHashMap<>();
+        historiesByName.forEach((name, history) -> namesByRecoveries
+                .computeIfAbsent(history.recoveryIds(), _ -> new ArrayList<>())
+                .add(name));
+        return "the members hold the configurations of different region recoveries: %s; stop those that the latest recovery gave up, move the directory zookeeper out of their data_directory, and start them again"
+                .formatted(namesByRecoveries.values());
     }
 
     private static Map<UUID, List<String>> groupByRegion(Collection<MemberReport> reports) {

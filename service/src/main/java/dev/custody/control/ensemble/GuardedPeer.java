@@ -203,7 +203,8 @@ final class GuardedPeer extends QuorumPeer {
                     .daemon()
                     .start(this::redialUntilInterrupted);
             try {
-                electingHistory = new History(getCurrentEpoch(), getLastLoggedZxid());
+                electingHistory = new History(
+                        getCurrentEpoch(), getLastLoggedZxid(), RecoveryIds.readIds(database.getDataTree()));
                 startNanos = System.nanoTime();
                 stuckLeaderId = NO_LEADER;
                 Vote winner = super.lookForLeader();

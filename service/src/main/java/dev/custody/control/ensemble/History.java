@@ -2,6 +2,7 @@ package dev.custody.control.ensemble;
 
 import dev.custody.model.Wire;
 import java.util.Comparator;
+import java.util.List;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
@@ -9,8 +10,10 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  *
  * @param epoch ZooKeeper's {@code currentEpoch}, which is unrelated to custody epochs
  * @param zxid the last transaction logged; 0 for a newly initialized database, and -1 without a database
+ * @param recoveryIds the database's {@link RecoveryIds}, which do not affect the order
  */
-public record History(@Wire(1) long epoch, @Wire(2) long zxid) implements Comparable<History> {
+public record History(
+        @Wire(1) long epoch, @Wire(2) long zxid, @Wire(3) List<String> recoveryIds) implements Comparable<History> {
     static final History NONE = new History(-1, -1);
     static final History UNREACHABLE = new History(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -19,6 +22,15 @@ public record History(@Wire(1) long epoch, @Wire(2) long zxid) implements Compar
 
     private static final Comparator<History> ORDER =
             Comparator.comparingLong(History::epoch).thenComparingLong(History::zxid);
+
+    public History(long epoch, long zxid) {
+        this(epoch, zxid, List.of());
+    }
+
+    /** Returns whether this history has passed through every recovery that {@code other} has. */
+    boolean includesRecoveriesOf(History other) {
+        return recoveryIds.containsAll(other.recoveryIds);
+    }
 
     public boolean isEmpty() {
         return zxid <= 0;

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -22,6 +23,8 @@ import org.slf4j.LoggerFactory;
 record MemberDirectory(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
 
+    private record LoadedDatabase(long zxid, List<String> recoveryIds) {}
+
     FileTxnSnapLog openLog(Consumer<Throwable> fatalHandler) throws IOException {
         return new DurableSnapLog(path, fatalHandler);
     }
@@ -29,7 +32,8 @@ record MemberDirectory(Path path) {
     /** A database that cannot be loaded is set aside: the other members hold its content. */
     History loadHistory() throws IOException {
         try {
-            long zxid = loadLastZxid();
+            LoadedDatabase database = loadDatabase();
+            long zxid = database.zxid();
             if (zxid < 0) {
                 return History.NONE;
             }
@@ -37,7 +41,7 @@ record MemberDirectory(Path path) {
             // ZooKeeper refuses to load. Those transactions imply that epoch's complete initial history.
             long epoch = raiseEpoch(CURRENT_EPOCH_FILENAME, ZxidUtils.getEpochFromZxid(zxid));
             raiseAcceptedEpoch(epoch);
-            return new History(epoch, zxid);
+            return new History(epoch, zxid, database.recoveryIds());
         } catch (IOException | RuntimeException exception) {
             LOG.error(
                     "the ZooKeeper database in {} is damaged, and will be copied from another member", path, exception);
@@ -70,7 +74,7 @@ record MemberDirectory(Path path) {
         }
     }
 
-    private long loadLastZxid() throws IOException {
+    private LoadedDatabase loadDatabase() throws IOException {
         // A replay commits nothing.
         FileTxnSnapLog log = new DurableSnapLog(path, _ -> {}) {
             @Override
@@ -81,7 +85,7 @@ record MemberDirectory(Path path) {
         };
         ZKDatabase database = new ZKDatabase(log);
         try {
-            return database.loadDataBase();
+            return new LoadedDatabase(database.loadDataBase(), RecoveryIds.readIds(database.getDataTree()));
         } finally {
             database.close();
         }

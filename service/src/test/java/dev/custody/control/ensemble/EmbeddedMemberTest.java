@@ -3,6 +3,8 @@ package dev.custody.control.ensemble;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.custody.control.NodeRegistration;
+import dev.custody.control.ZooKeeperRegion;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -116,6 +118,62 @@ class EmbeddedMemberTest extends EnsembleFixture {
         ensemble.startMembers("a", "b", "c");
 
         assertAllMembersHold("first", "third");
+    }
+
+    @Test
+    void holdsNoElectionWithMemberThatIndependentRecoveryGaveUp() throws Exception {
+        ensemble.startMembers("a", "b");
+        recoverWithout("c", "a");
+        createZnode("a", "abandoned");
+        createZnode("a", "abandoned-too");
+        ensemble.stopMembers("a", "b");
+        ensemble.wipeDirectory("b");
+        ensemble.startMembers("b", "c");
+        recoverWithout("a", "c");
+        createZnode("c", "third");
+        ensemble.stopMembers("b", "c");
+
+        ensemble.startMembers("a", "b", "c");
+
+        assertNotServing("a", "b", "c");
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(() -> assertThat(ensemble.getMember("b").findWaitReason())
+                        .contains("different region recoveries: [[a], [b, c]]"));
+        ensemble.stopMembers("a");
+        ensemble.wipeDirectory("a");
+        ensemble.startMembers("a");
+        assertAllMembersHold("first", "third");
+    }
+
+    @Test
+    void memberOfEarlierRecoveryAdoptsLaterOneThatContinuedIt() throws Exception {
+        ensemble.startMembers("a", "b");
+        recoverWithout("c", "a");
+        ensemble.stopMembers("a", "b");
+        ensemble.startMembers("b", "c");
+        recoverWithout("a", "c");
+        createZnode("c", "third");
+        ensemble.stopMembers("b", "c");
+
+        ensemble.startMembers("a", "b", "c");
+
+        assertAllMembersHold("first", "second", "third");
+    }
+
+    /** Connects a node afterwards, which records the recovery. */
+    private void recoverWithout(String excludedName, String orderingName) throws InterruptedException {
+        ensemble.getMember(orderingName).orderRecovery(List.of(excludedName));
+        ensemble.awaitServing();
+        String address = "127.0.0.1:1";
+        try (var node = new ZooKeeperRegion(
+                "north",
+                new MemberSelector(ensemble.getEnsemble(), orderingName),
+                new NodeRegistration(orderingName, null, true, address, address, address, address, 1, List.of()),
+                () -> 1,
+                _ -> {})) {
+            node.connect();
+            node.join();
+        }
     }
 
     @Test
