@@ -37,6 +37,7 @@ record MemberDirectory(Path path) {
             if (zxid < 0) {
                 return History.NONE;
             }
+            resetUnacceptedEpoch(ZxidUtils.getEpochFromZxid(zxid));
             // A crash during synchronization leaves transactions of a later epoch than the files name, which
             // ZooKeeper refuses to load. Those transactions imply that epoch's complete initial history.
             long epoch = raiseEpoch(CURRENT_EPOCH_FILENAME, ZxidUtils.getEpochFromZxid(zxid));
@@ -91,15 +92,41 @@ record MemberDirectory(Path path) {
         }
     }
 
+    /**
+     * The epoch files have no checksum, and the highest current epoch wins an election. A member accepts an epoch before it
+     * becomes current, so a higher one is damage. The log's own epoch never overstates the history.
+     */
+    private void resetUnacceptedEpoch(long logEpoch) throws IOException {
+        long currentEpoch = readEpoch(CURRENT_EPOCH_FILENAME);
+        long acceptedEpoch = readEpoch(ACCEPTED_EPOCH_FILENAME);
+        if (currentEpoch > Math.max(acceptedEpoch, logEpoch)) {
+            LOG.error(
+                    "currentEpoch={} in {} exceeds acceptedEpoch={}, and is reset to {}",
+                    currentEpoch,
+                    getDatabasePath(),
+                    acceptedEpoch,
+                    logEpoch);
+            writeEpoch(CURRENT_EPOCH_FILENAME, logEpoch);
+        }
+    }
+
     private long raiseEpoch(String fileName, long minimumEpoch) throws IOException {
-        Path file = getDatabasePath().resolve(fileName);
-        long storedEpoch =
-                Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : -1;
+        long storedEpoch = readEpoch(fileName);
         if (storedEpoch < minimumEpoch) {
-            var _ = new AtomicFileWritingIdiom(
-                    file.toFile(), (Writer writer) -> writer.write(Long.toString(minimumEpoch)));
+            writeEpoch(fileName, minimumEpoch);
         }
         return Math.max(storedEpoch, minimumEpoch);
+    }
+
+    /** Returns -1 without the file. */
+    private long readEpoch(String fileName) throws IOException {
+        Path file = getDatabasePath().resolve(fileName);
+        return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : -1;
+    }
+
+    private void writeEpoch(String fileName, long epoch) throws IOException {
+        var _ = new AtomicFileWritingIdiom(
+                getDatabasePath().resolve(fileName).toFile(), (Writer writer) -> writer.write(Long.toString(epoch)));
     }
 
     private Path getDatabasePath() {

@@ -86,6 +86,17 @@ class MemberDirectoryTest {
         assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0001L));
     }
 
+    @ParameterizedTest
+    @CsvSource({"9, 2, 2", "9, 4, 2", "3, 3, 3", "3, 65536, 3", "1, 1, 2"})
+    void trustsCurrentEpochOnlyIfItWasAccepted(String currentEpoch, String acceptedEpoch, long expectedEpoch)
+            throws IOException {
+        Path currentFile = Files.writeString(path.resolve("version-2/currentEpoch"), currentEpoch);
+        Files.writeString(path.resolve("version-2/acceptedEpoch"), acceptedEpoch);
+
+        assertThat(directory.loadHistory()).isEqualTo(new History(expectedEpoch, 0x2_0000_0002L));
+        assertThat(currentFile).hasContent(Long.toString(expectedEpoch));
+    }
+
     private void zeroRecords(String fileZxid, String firstZxid) throws IOException {
         byte[] content = Files.readAllBytes(getLogFile(fileZxid));
         Arrays.fill(content, new String(content, ISO_8859_1).indexOf("/node-" + firstZxid), content.length, (byte) 0);
