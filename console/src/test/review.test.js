@@ -96,3 +96,24 @@ testPage(
     assert.deepEqual([activeRegions['reload-1'], activeRegions['reload-2']], ['north', 'south']);
   },
 );
+
+testPage('submits no stand-down after a takeover of the plan was cancelled', 'split', async (page) => {
+  await reviewChoices(page, { late: 'north' });
+  await waitForText(page, 'Both regions would accept the plan');
+  // During the cut, the takeover waits for the peer's answer.
+  await cluster.runLocalCommand('link', 'cut');
+  /** @type {string[]} */
+  const submittedActions = [];
+  await page.route('**/v1/jobs', async (route) => {
+    const { action, request_id: requestId } = route.request().postDataJSON();
+    submittedActions.push(action);
+    const response = await route.fetch();
+    await cluster.callApi((await response.json()).region, `/jobs/${requestId}/cancel`, {});
+    await route.fulfill({ response });
+  });
+
+  await applyReviewedPlan(page);
+
+  await waitForText(page, 'Incomplete');
+  assert.deepEqual(submittedActions, ['takeover']);
+});

@@ -34,7 +34,8 @@ export async function checkPlan(session, requestId, plan) {
 }
 
 /**
- * Runs a plan's takeovers, then submits its stand-downs. A second call with the same arguments joins the same jobs.
+ * Runs a plan's takeovers, then submits its stand-downs unless a takeover was cancelled. A second call with the same
+ * arguments joins the same jobs.
  * @param {Session} session @param {string} requestId @param {Schema<'PlanRow'>[]} plan
  */
 export async function applyPlan(session, requestId, plan) {
@@ -43,6 +44,9 @@ export async function applyPlan(session, requestId, plan) {
   for (let job of takeovers) {
     while (!job.finished && Date.now() < deadlineMillis) {
       job = (await getClient(session, job.region).findJob(job.request_id, LONG_POLL_SECONDS)) ?? job;
+    }
+    if (job.results.some((result) => result.outcome === 'cancelled')) {
+      return;
     }
   }
   await Promise.all(submitStandDowns(session, requestId, plan, false));
