@@ -7,7 +7,7 @@ Found by an independent, model-run test of backups. `--selector env=test` erased
 **Fix.** Each region records the group's labels in its backups when its disks become those of a deleted group. A selector matches each backup's
 `group_labels`: the recorded ones, or the live ones, or during a reseed those of the newest backup. Matching the backup's own spec would have been
 simpler, but erases the backups of a group that was relabelled from `test` to `prod`. A deletion leaves a backup whose copies do not both match, or whose group's
-labels match in only one region. The other commands then do not exit with 0.
+labels match in only one region. The other commands then do not exit with 0. `backup copy` missed that at first, because it asked only its source; a rereading by a model found it.
 
 Independent, model-run tests then erased backups in five more ways.
 

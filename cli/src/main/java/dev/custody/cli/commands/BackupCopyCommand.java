@@ -24,6 +24,8 @@ final class BackupCopyCommand extends BulkBackupCommand {
                 .orElseThrow(() -> new CommandException(
                         ExitCode.USAGE, "the client configuration names no region other than " + targetRegion));
         if (!selectionOptions.isSingleId()) {
+            // Only the source selects, and it may lack the other region's change of labels.
+            selectionOptions.reportDisputedGroups(cluster, this::reportIncomplete);
             return runOnSelection(
                     cluster.restrictToRegion(source.getRegionName()), JobAction.COPY_BACKUP, JobTarget.NONE);
         }
