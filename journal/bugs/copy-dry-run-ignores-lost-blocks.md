@@ -4,5 +4,4 @@
 - **Cause.** The dry run looked at neither copy's lost ranges.
 - **Fix.** Reports name the damaged backups. The dry run fails if the peer's copy is damaged, or if the peer has none and the source is.
   A first version used the last report, which still listed a copy that had just been deleted; it now asks the peer.
-- **Limit.** The receiver judges its space and limits only when it gets the offer, so the dry run predicts neither.
 - **Test.** `LostBackupBlockTest.predictsKnownLossInDryRunOfCopy`.

@@ -134,7 +134,7 @@ final class ReleasedBackupFiguresTest {
                 0,
                 List.of(),
                 List.of(),
-                new BranchReport(false, List.of(), offer, null, BackupUsage.NONE),
+                new BranchReport(false, List.of(), offer, null, BackupUsage.NONE, false, null),
                 List.of(),
                 null,
                 List.of(),

@@ -127,7 +127,8 @@ class BackupChangeCommandsTest {
         assertRefusal("backup delete --yes --selector env=test", ExitCode.INCOMPLETE);
         assertThat(cluster.runCommand("backup hold --selector env=test").exitCode())
                 .isEqualTo(ExitCode.INCOMPLETE);
-        assertThat(cluster.runCommand("backup copy --selector env=test --to south").exitCode())
+        assertThat(cluster.runCommand("backup copy --selector env=test --to south")
+                        .exitCode())
                 .isEqualTo(ExitCode.INCOMPLETE);
     }
 

@@ -199,9 +199,10 @@ public final class GroupChanges {
     }
 
     private void copyBackup(AttemptRun run, String backupId, @Nullable String restoreRequestId) {
-        // A dry run's result depends on the copy that the peer stores now.
-        Consumer<Runnable> waitForPeer =
-                run.attempt().dryRun() ? this::runAfterPeerAnswer : mirror::runAfterContactAttempt;
+        // A dry run's result depends on the peer's present copy, space and limits.
+        Consumer<Runnable> waitForPeer = run.attempt().dryRun()
+                ? task -> runAfterPeerAnswer(mirror.getCopyQueue().requestCapacity(task))
+                : mirror::runAfterContactAttempt;
         waitForPeer.accept(() -> {
             if (isAllowed(run, () -> rules.checkBackupExists(backupId))
                     && (restoreRequestId == null

@@ -13,8 +13,10 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.BackupCopies;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StateSize;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
+import dev.custody.mirror.CopyCapacity;
 import dev.custody.mirror.CopyOffer;
 import dev.custody.mirror.CopyProgress;
 import dev.custody.mirror.Delta;
@@ -54,6 +56,8 @@ public final class CopyQueue {
     /** No hold has changed after this log index. A copy ends only when the peer has answered an offer from there on. */
     private long holdLogIndex;
 
+    private int pendingDryRunCount;
+
     public CopyQueue(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, BranchBudget budget) {
         this.context = context;
         this.channel = channel;
@@ -90,6 +94,19 @@ public final class CopyQueue {
                 : null;
     }
 
+    /** Makes this side's reports ask for the peer's {@link CopyCapacity} until the returned task runs {@code dryRun}. */
+    public Runnable requestCapacity(Runnable dryRun) {
+        pendingDryRunCount++;
+        return () -> {
+            pendingDryRunCount--;
+            dryRun.run();
+        };
+    }
+
+    public boolean hasPendingDryRun() {
+        return pendingDryRunCount > 0;
+    }
+
     public void copyBackup(
             AttemptRun run, String backupId, @Nullable String restoreRequestId, @Nullable PeerReport peerReport) {
         if (!run.refuseIfPresent(new ChangeRules(context).checkBackupCopy(channel.findReachablePeer() != null), null)) {
@@ -111,7 +128,13 @@ public final class CopyQueue {
     private CommandResult predictResult(String backupId, @Nullable PeerReport peerReport, CommandResult success) {
         boolean isIntactInPeer =
                 peerReport != null && peerReport.keptBackupIds().contains(backupId);
-        boolean hasLostBlocks = context.getPeerBackupUsage().damagedIds().contains(backupId)
+        boolean isDamagedInPeer = context.getPeerBackupUsage().damagedIds().contains(backupId);
+        CopyProgress.State refusal =
+                peerReport == null || isIntactInPeer || isDamagedInPeer ? null : predictRefusal(backupId, peerReport);
+        if (refusal != null) {
+            return describeRefusal(backupId, refusal);
+        }
+        boolean hasLostBlocks = isDamagedInPeer
                 || !requireNonNull(context.getProposed().findBackup(backupId))
                         .label()
                         .lostRanges()
@@ -122,6 +145,38 @@ public final class CopyQueue {
         String message = "the copy of backup %1$s in %2$s would have lost blocks. Next: custody backup verify %1$s"
                 .formatted(backupId, context.getRegions().peerRegion());
         return new CommandResult(Outcome.FAILED, RefusalReason.BLOCKS_LOST, message, success.epoch(), null, null);
+    }
+
+    /** The peer checks its limits only before a copy begins, and has already stored a part of one that has begun. */
+    private CopyProgress.@Nullable State predictRefusal(String backupId, PeerReport peerReport) {
+        GroupState state = context.getCommitted();
+        StoredBackup backup = state.findBackup(backupId);
+        CopyCapacity capacity = peerReport.branch().copyCapacity();
+        if (backup == null || capacity == null) {
+            return null;
+        }
+        if (capacity.availableBytes() <= 0) {
+            return CopyProgress.State.NO_SPACE;
+        }
+        CopyProgress progress = peerReport.branch().progress();
+        if (progress != null
+                && progress.state() == CopyProgress.State.STAGING
+                && state.getCopies().listOutgoing(backupId).stream()
+                        .anyMatch(copy -> copy.copyId().equals(progress.copyId()))) {
+            return null;
+        }
+        if (StateSize.measureSpec(backup.layout().spec()) > capacity.maxSpecBytes()) {
+            return CopyProgress.State.LIMIT_EXCEEDED;
+        }
+        long baseLayerId =
+                chooseBase(state, state.getCopies().findHistory(backupId)).layerId();
+        ChangeSize size = ChangeSize.estimateChanges(context.getLayers(), baseLayerId, backup.layerId());
+        if (size.dataBytes() > capacity.availableBytes()) {
+            // The estimate includes data that was overwritten or trimmed later.
+            size = ChangeSize.countChanges(
+                    context.getLayers(), baseLayerId, backup.layerId(), backup.layout(), context::reportCorruption);
+        }
+        return size.dataBytes() > capacity.availableBytes() ? CopyProgress.State.NO_SPACE : null;
     }
 
     /** Ends the copies of a backup that is about to be deleted. */
@@ -277,7 +332,7 @@ public final class CopyQueue {
 
     private void changeBase(BackupCopies.Outgoing copy) {
         slot.closeTransfer();
-        if (!chooseBase(copy.history()).snapshot().id().equals(copy.baseSnapshotId())) {
+        if (!chooseBase(context.getProposed(), copy.history()).snapshot().id().equals(copy.baseSnapshotId())) {
             replaceCopy(createCopy(copy.requestId(), copy.backupId(), copy.history(), copy.restoreRequestId()));
         }
     }
@@ -288,25 +343,29 @@ public final class CopyQueue {
     }
 
     private void handleRefusal(BackupCopies.Outgoing copy, CopyProgress.State state) {
-        String peerRegion = context.getRegions().peerRegion();
         if (copy.isAutomatic()) {
             isAutomaticCopyRefused = true;
             slot.closeTransfer();
-        } else if (state == CopyProgress.State.NO_SPACE) {
-            finishCopy(
-                    copy,
-                    Outcome.FAILED,
-                    null,
-                    "%s has no space for backup %s. Next: free space there, and repeat the command with a new request ID"
-                            .formatted(peerRegion, copy.backupId()));
         } else {
-            finishCopy(
-                    copy,
-                    Outcome.REFUSED,
-                    RefusalReason.LIMIT_EXCEEDED,
-                    "%s has reached a limit on backups or their specs, and cannot store backup %s. Next: delete backups there, and repeat this command"
-                            .formatted(peerRegion, copy.backupId()));
+            CommandResult result = describeRefusal(copy.backupId(), state);
+            finishCopy(copy, result.outcome(), result.reason(), result.message());
         }
+    }
+
+    /** {@code state} is {@code NO_SPACE} or {@code LIMIT_EXCEEDED}. */
+    private CommandResult describeRefusal(String backupId, CopyProgress.State state) {
+        String peerRegion = context.getRegions().peerRegion();
+        long epoch = context.getProposed().getCustody().current().epoch();
+        if (state == CopyProgress.State.NO_SPACE) {
+            String message =
+                    "%s has no space for backup %s. Next: free space there, and repeat the command with a new request ID"
+                            .formatted(peerRegion, backupId);
+            return new CommandResult(Outcome.FAILED, null, message, epoch, null, null);
+        }
+        String message =
+                "%s has reached a limit on backups or their specs, and cannot store backup %s. Next: delete backups there, and repeat this command"
+                        .formatted(peerRegion, backupId);
+        return new CommandResult(Outcome.REFUSED, RefusalReason.LIMIT_EXCEEDED, message, epoch, null, null);
     }
 
     private void completeCopy(BackupCopies.Outgoing copy, CopyProgress progress) {
@@ -360,7 +419,7 @@ public final class CopyQueue {
 
     private BackupCopies.Outgoing createCopy(
             String requestId, String backupId, BackupCopies.SealedHistory history, @Nullable String restoreRequestId) {
-        Retained base = chooseBase(history);
+        Retained base = chooseBase(context.getProposed(), history);
         return new BackupCopies.Outgoing(
                 requestId,
                 backupId,
@@ -371,8 +430,7 @@ public final class CopyQueue {
                 restoreRequestId);
     }
 
-    private Retained chooseBase(BackupCopies.SealedHistory history) {
-        GroupState state = context.getProposed();
+    private static Retained chooseBase(GroupState state, BackupCopies.SealedHistory history) {
         Retained branch = history.findBranchBase(state.getCustody().peer());
         PeerRecord peer = state.getCustody().peer();
         // A standby takes its own snapshot for the fork, which an empty replacement of its peer lacks.

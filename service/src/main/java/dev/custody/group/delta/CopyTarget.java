@@ -258,7 +258,7 @@ final class CopyTarget implements ChunkReceiver.Target {
         if (!canCompare && current.label().differingBytes() == null) {
             return State.AWAITING_COMPARISON;
         }
-        if (new StateLimits(context).checkIncomingCopy(current.layout().spec()) != null) {
+        if (!new StateLimits(context).allowsIncomingCopy(current.layout().spec())) {
             return State.LIMIT_EXCEEDED;
         }
         Backup label = hasFork ? current.label().withChangeList(Backup.ChangeList.EXACT) : current.label();

@@ -161,7 +161,7 @@ final class BranchLifecycle {
         return offer != null
                 && getBranch().isListedIn(offer.historyIds())
                 && getBranch().findStaging() == null
-                && new StateLimits(context).checkIncomingCopy(offer.layout().spec()) == null;
+                && new StateLimits(context).allowsIncomingCopy(offer.layout().spec());
     }
 
     private boolean isMirroringSplit() {

@@ -55,9 +55,17 @@ public record StateLimits(PrimaryContext context) {
         return checkBackups(MAX_BACKUP_COUNT - 1, MAX_STATE_BYTES);
     }
 
-    public @Nullable Refusal checkIncomingCopy(GroupSpec spec) {
-        Refusal refusal = checkNewBackup();
-        return refusal != null ? refusal : checkNewSpec(spec);
+    public boolean allowsIncomingCopy(GroupSpec spec) {
+        return StateSize.measureSpec(spec) <= computeMaxIncomingSpecBytes();
+    }
+
+    /** Returns the size of the largest spec that a copy may bring, or a negative number if no further backup fits. */
+    public long computeMaxIncomingSpecBytes() {
+        return checkNewBackup() != null
+                ? -1
+                : listUsages().stream()
+                        .mapToLong(usage -> usage.limitBytes() - usage.totalBytes())
+                        .reduce(MAX_STATE_BYTES - measureGroupBytes(), Math::min);
     }
 
     public @Nullable Refusal checkNewSpec(GroupSpec spec) {
@@ -130,9 +138,13 @@ public record StateLimits(PrimaryContext context) {
         return refusal != null || backupCount < GUARANTEED_COUNT ? refusal : checkShardBytes(0);
     }
 
-    private @Nullable Refusal checkGroupBytes(long addedBytes, long maxBytes) {
+    private long measureGroupBytes() {
         GroupState state = context.getProposed();
-        long byteCount = StateSize.measureState(state, state.encode().length) + addedBytes;
+        return StateSize.measureState(state, state.encode().length);
+    }
+
+    private @Nullable Refusal checkGroupBytes(long addedBytes, long maxBytes) {
+        long byteCount = measureGroupBytes() + addedBytes;
         return byteCount <= maxBytes
                 ? null
                 : refuse(

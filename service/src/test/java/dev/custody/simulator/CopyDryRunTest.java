@@ -1,0 +1,81 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The dry run of a copy from north predicts what south's space and limits allow. */
+final class CopyDryRunTest {
+    private static final int BACKUP_MIB = 32;
+
+    private final PairFixture pair = new PairFixture(1, BACKUP_MIB << 20, false);
+    private JobTarget backup;
+
+    @BeforeEach
+    void createBackup() {
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        var loser = new ModelDisk(pair.north, GROUP_NAME, null, new byte[BACKUP_MIB << 20]);
+        for (int mibIndex = 0; mibIndex < BACKUP_MIB; mibIndex++) {
+            loser.writeDenseRange(mibIndex << 20, 1 << 20);
+        }
+        loser.close();
+        pair.link.healPartitions();
+        backup = JobTarget.selectBackup(
+                completeJob(pair.north, JobAction.RESYNC, JobTarget.NONE).backupId());
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false, FAILED", "8, false, FAILED", "64, false, DONE", "0, true, DONE"})
+    void predictsLackOfSpace(int freeMib, boolean isStoredInPeer, Outcome expectedOutcome) {
+        if (isStoredInPeer) {
+            completeJob(pair.north, JobAction.COPY_BACKUP, backup);
+        }
+        for (SimulatedNode node : pair.south.region().listNodes()) {
+            node.getVolume().setCapacityBytes(node.getVolume().getAllocatedBytes() + (freeMib << 20));
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        checkPrediction(expectedOutcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false, REFUSED", "1000000, false, DONE", "1, true, DONE"})
+    void predictsStateLimit(long maxStateBytes, boolean isStoredInPeer, Outcome expectedOutcome) {
+        if (isStoredInPeer) {
+            completeJob(pair.north, JobAction.COPY_BACKUP, backup);
+        }
+        pair.restartRegion(pair.south, node -> node.setMaxStateBytes(maxStateBytes));
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+
+        checkPrediction(expectedOutcome);
+    }
+
+    private void checkPrediction(Outcome expectedOutcome) {
+        GroupReply.Status status = pair.north.awaitStatus(GROUP_NAME);
+        var attempt = new GroupRequest.Attempt(
+                "dry-run", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
+
+        CommandResult prediction = pair.north
+                .awaitReply(GROUP_NAME, new GroupRequest.Change(attempt, JobAction.COPY_BACKUP, backup))
+                .result();
+
+        CommandResult result = pair.north.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, backup);
+        assertThat(result.outcome()).as("%s", result).isEqualTo(expectedOutcome);
+        assertThat(prediction)
+                .extracting(CommandResult::outcome, CommandResult::reason)
+                .containsExactly(result.outcome(), result.reason());
+    }
+}
