@@ -8,6 +8,7 @@ import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.IncompleteException;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -185,6 +186,9 @@ final class BackupRestoreCommand extends BackupJobCommand {
             return printReport(preview);
         }
         JobView copy = copyBackup(holder, order.requestId());
+        if (!copy.finished()) {
+            throw new IncompleteException("timeout during the backup's copy, before the restore was submitted");
+        }
         boolean isCopied = new JobReport(copy).computeExitCode() == ExitCode.DONE
                 || copy.results().stream().anyMatch(result -> result.reason() == RefusalReason.BLOCKS_LOST);
         if (!isCopied) {

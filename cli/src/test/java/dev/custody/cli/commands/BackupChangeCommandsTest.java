@@ -143,6 +143,22 @@ class BackupChangeCommandsTest {
     }
 
     @Test
+    void saysThatRestoreMustBeRepeatedAfterTimeoutDuringItsCopy() {
+        cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
+        var runningRow = new JobView.Result("orders", Outcome.RUNNING, null, BACKUP_ID, 1L, "copying");
+        JobView copy = ApiSamples.createJob("north", JobAction.COPY_BACKUP, null, Map.of(), runningRow);
+        cluster.north.setHandler("/v1/jobs", _ -> copy);
+        cluster.north.setHandler("/v1/jobs/" + copy.requestId(), _ -> copy);
+
+        FakeCluster.Result result =
+                cluster.runCommand("backup restore --in-place --yes --timeout 5s --request-id undo " + BACKUP_ID);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(result.stderr()).contains("repeat the command with --request-id undo");
+        assertThat(result.stdout()).doesNotContain("custody job watch");
+    }
+
+    @Test
     void restoresSupersededSideOnlyIfItIsChosen() {
         cluster.setGroups(List.of(createGroup(CustodyState.ACTIVE, 3)), List.of(createGroup(CustodyState.ACTIVE, 4)));
 
