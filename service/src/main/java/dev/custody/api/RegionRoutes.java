@@ -232,7 +232,9 @@ final class RegionRoutes {
         }
         // remainingBytes is 0 until a group's transfer has started.
         long remainingBytes = seeding.stream()
-                .mapToLong(status -> status.remainingBytes() > 0 ? status.remainingBytes() : status.divergedDataBytes())
+                .mapToLong(status -> status.remainingBytes() > 0
+                        ? status.remainingBytes() + status.nextDeltaBytes()
+                        : status.divergedDataBytes())
                 .sum();
         return new RegionStatus.Seeding(
                 seeding.size(),

@@ -15,6 +15,7 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ record GroupDescriber(
         RegionCustody custody = state.getCustody();
         GroupSpec spec = findSpec();
         Retained fork = custody.current().isStandby() ? null : state.findLikelyFork();
+        DeltaBacklog backlog = mirror.getSender().describeBacklog(0);
         return new GroupReply.Status(
                 context.getGroupName(),
                 context.getLog().getTerm(),
@@ -72,7 +74,8 @@ record GroupDescriber(
                 state.findLastWriteMillis(),
                 transfers.getCeilingBytesPerSecond(),
                 mirror.describeBranches(divergedSize.dataBytes()),
-                context.getLayers().estimateStoredBytes());
+                context.getLayers().estimateStoredBytes(),
+                backlog == null ? 0 : backlog.nextDeltaBytes());
     }
 
     GroupReply.Detail buildDetail(@Nullable String afterBackupId) {

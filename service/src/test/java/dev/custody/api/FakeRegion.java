@@ -53,6 +53,8 @@ final class FakeRegion implements Region, GroupClient {
         volatile GroupReply.PeerStatus peer;
         volatile boolean deleted;
         volatile long divergedBytes;
+        volatile long remainingBytes;
+        volatile long nextDeltaBytes;
         volatile boolean available = true;
         volatile List<Backup> backups = List.of();
         volatile List<GroupReply.HistoryEvent> history = List.of();
@@ -109,7 +111,7 @@ final class FakeRegion implements Region, GroupClient {
                 group.divergedBytes,
                 null,
                 group.peer,
-                0,
+                group.remainingBytes,
                 List.of(),
                 List.of(),
                 group.backups.size(),
@@ -119,7 +121,8 @@ final class FakeRegion implements Region, GroupClient {
                 null,
                 1,
                 null,
-                0);
+                0,
+                group.nextDeltaBytes);
     }
 
     /** Each page holds one backup. */

@@ -93,6 +93,19 @@ class RegionRoutesTest {
         assertThat(status.seeding()).isEqualTo(new RegionStatus.Seeding(2, 1000, 1000));
     }
 
+    @Test
+    void countsWritesAfterCurrentDeltaAsRemaining() {
+        api.createGroups("busy");
+        FakeRegion.Group group = api.region.getGroup("busy");
+        group.protection = Protection.CATCHING_UP;
+        group.divergedBytes = 1000;
+        group.remainingBytes = 10;
+        group.nextDeltaBytes = 900;
+
+        assertThat(api.get("/v1/status", RegionStatus.class).seeding())
+                .isEqualTo(new RegionStatus.Seeding(1, 910, 910));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void replacesPeerOnlyIfItDoesNotAnswer(boolean isReachable) {

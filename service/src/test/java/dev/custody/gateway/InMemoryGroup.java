@@ -276,6 +276,7 @@ public final class InMemoryGroup {
                 null,
                 1,
                 null,
+                0,
                 0);
         return new GroupReply.Detail(status, spec, List.of(), List.of(backup), false, Map.of(), 0);
     }

@@ -44,6 +44,7 @@ public sealed interface GroupReply {
      * @param linkBytesPerSecond the configured ceiling of the region's sending direction
      * @param storedBytes the blocks in the primary's replica, with backups and overwritten ones
      * @param peerBranch null unless the group is split, or this region holds a branch of its peer
+     * @param nextDeltaBytes an upper bound on the data written since the current delta's snapshot; 0 without a delta
      */
     @Wire(1)
     record Status(
@@ -74,7 +75,8 @@ public sealed interface GroupReply {
             @Wire(24) @Nullable Long lastWriteTimeMillis,
             @Wire(25) long linkBytesPerSecond,
             @Wire(27) @Nullable PeerBranchStatus peerBranch,
-            @Wire(28) long storedBytes)
+            @Wire(28) long storedBytes,
+            @Wire(29) long nextDeltaBytes)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */

@@ -136,6 +136,7 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         1,
                         null,
+                        0,
                         0);
             case GroupRequest.GetResyncProgress _ ->
                 new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
