@@ -13,6 +13,7 @@ import java.util.UUID;
  * @param formerBranchIds the snapshots of resolved splits that the sender keeps until a second copy replaces them
  * @param allCopiesHolds by backup ID, the holds that the sender was told to apply to all copies
  * @param damagedIds the backups of which the sender is known to have lost blocks
+ * @param refusedDeletions by backup ID, the job of a deletion in both regions that the sender has just refused for good
  */
 public record BackupUsage(
         @Wire(1) List<String> heldIds,
@@ -20,7 +21,8 @@ public record BackupUsage(
         @Wire(3) List<String> deletingIds,
         @Wire(4) List<UUID> formerBranchIds,
         @Wire(5) Map<String, Boolean> allCopiesHolds,
-        @Wire(6) List<String> damagedIds) {
+        @Wire(6) List<String> damagedIds,
+        @Wire(7) Map<String, String> refusedDeletions) {
     public static final BackupUsage NONE =
-            new BackupUsage(List.of(), List.of(), List.of(), List.of(), Map.of(), List.of());
+            new BackupUsage(List.of(), List.of(), List.of(), List.of(), Map.of(), List.of(), Map.of());
 }

@@ -7,6 +7,7 @@ import static dev.custody.simulator.BackupFixture.startJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.CopyProgress;
@@ -58,6 +59,46 @@ final class BackupCopiesTest {
         boolean isStored = findLabel(fixture.south, fixture.backupId) != null;
         assertThat(findLabel(fixture.north, fixture.backupId) != null).isEqualTo(isStored);
         assertThat(hold.outcome()).isEqualTo(isStored ? Outcome.DONE : Outcome.REFUSED);
+    }
+
+    @Test
+    void refusesRestoreWhileOwnDeletionOfAllCopiesWaitsForPeer() {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.link.setDropFilter(MirrorMessage.class::isInstance);
+        startJob(fixture.south, JobAction.DELETE_BACKUP, JobTarget.ALL_COPIES.withBackup(fixture.backupId));
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        String restoreId =
+                startJob(fixture.south, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, "clone", false));
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(1));
+        fixture.pair.link.setDropFilter(_ -> false);
+
+        assertThat(awaitResult(fixture.south, restoreId).reason()).isEqualTo(RefusalReason.UNKNOWN_BACKUP);
+        assertThat(findLabel(fixture.south, fixture.backupId)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesDeletionThatPeerHasRefusedAlthoughItsCauseHasEnded(boolean isHeldInNorth) {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        Site holder = isHeldInNorth ? fixture.north : fixture.south;
+        completeJob(holder, JobAction.HOLD_BACKUP, fixture.selectBackup());
+        assertThat(deleteAllCopies(fixture, fixture.north, "first")).isEqualTo(Outcome.REFUSED);
+        completeJob(holder, JobAction.UNHOLD_BACKUP, fixture.selectBackup());
+
+        assertThat(deleteAllCopies(fixture, fixture.south, "first")).isEqualTo(Outcome.REFUSED);
+
+        assertThat(deleteAllCopies(fixture, fixture.south, "second")).isEqualTo(Outcome.DONE);
+        assertThat(deleteAllCopies(fixture, fixture.north, "second")).isEqualTo(Outcome.DONE);
+    }
+
+    private static Outcome deleteAllCopies(BackupFixture fixture, Site site, String requestId) {
+        var parameters = new JobParameters(
+                JobAction.DELETE_BACKUP, false, GROUP_NAME, JobTarget.ALL_COPIES.withBackup(fixture.backupId));
+        site.operator().reuseRequestId(requestId, parameters, site.awaitStatus(GROUP_NAME));
+        return awaitResult(site, requestId).outcome();
     }
 
     @Test

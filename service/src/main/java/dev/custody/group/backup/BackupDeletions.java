@@ -1,5 +1,8 @@
 package dev.custody.group.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.Refusal;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
@@ -8,9 +11,12 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.model.Names;
+import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes backups on an operator's request. */
 public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
@@ -25,15 +31,19 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
         if (!isAllowedWithPeerCopy(run, backupId)) {
             return;
         }
+        var rules = new ChangeRules(context);
         if (!mirror.mayLinkBeUp()) {
-            run.refuseIfPresent(new ChangeRules(context).checkPeerBackupDeletion(backupId, null), null);
+            run.refuseIfPresent(rules.checkPeerBackupDeletion(backupId, null), null);
             return;
         }
         List<String> deletingIds = run.attempt().dryRun() ? new ArrayList<>() : context.getAllCopiesDeletionIds();
         deletingIds.add(backupId);
         mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
             if (isAllowedWithPeerCopy(run, backupId)
-                    && !run.refuseIfPresent(new ChangeRules(context).checkPeerBackupDeletion(backupId, report), null)) {
+                    && !refuseInBothRegions(run, backupId, rules.checkPeerBackupDeletion(backupId, report))
+                    && !run.refuseIfPresent(
+                            rules.checkDeletionNotRefusedByPeer(backupId, parseJobId(run), requireNonNull(report)),
+                            null)) {
                 logDeletion(run, backupId, "");
                 context.getLoop().schedule(PEER_DELETION_TIMEOUT, () -> deletingIds.remove(backupId));
             } else {
@@ -69,16 +79,38 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
     }
 
     private boolean isAllowedWithPeerCopy(AttemptRun run, String backupId) {
-        return isAllowed(run, backupId)
+        return !run.answerIfClosed()
+                && !refuseInBothRegions(run, backupId, checkLocalCopy(backupId))
                 && !run.refuseIfPresent(mirror.getCopyQueue().checkNoCopyInProgress(backupId), null);
     }
 
+    /** Like {@link AttemptRun#refuseIfPresent}, and reports a hold or a use to the peer's job, which may ask after it has ended. */
+    private boolean refuseInBothRegions(AttemptRun run, String backupId, @Nullable Refusal refusal) {
+        if (refusal != null
+                && !run.attempt().dryRun()
+                && (refusal.reason() == RefusalReason.BACKUP_HELD || refusal.reason() == RefusalReason.BACKUP_IN_USE)) {
+            String jobId = parseJobId(run);
+            context.getRefusedDeletions().put(backupId, jobId);
+            context.getLoop()
+                    .schedule(
+                            PEER_DELETION_TIMEOUT,
+                            () -> context.getRefusedDeletions().remove(backupId, jobId));
+        }
+        return run.refuseIfPresent(refusal, null);
+    }
+
+    private static String parseJobId(AttemptRun run) {
+        return Names.parseJobRequestId(run.attempt().requestId());
+    }
+
     private boolean isAllowed(AttemptRun run, String backupId) {
-        ChangeRules rules = new ChangeRules(context);
+        return !run.answerIfClosed() && !run.refuseIfPresent(checkLocalCopy(backupId), null);
+    }
+
+    private @Nullable Refusal checkLocalCopy(String backupId) {
+        var rules = new ChangeRules(context);
         StoredBackup backup = context.getProposed().findBackup(backupId);
-        return !run.answerIfClosed()
-                && !run.refuseIfPresent(
-                        backup == null ? rules.checkBackupExists(backupId) : rules.checkBackupDeletion(backup), null);
+        return backup == null ? rules.checkBackupExists(backupId) : rules.checkBackupDeletion(backup);
     }
 
     private void logDeletion(AttemptRun run, String backupId, String messageSuffix) {

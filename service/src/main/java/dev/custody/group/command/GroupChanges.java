@@ -195,7 +195,7 @@ public final class GroupChanges {
                         != null) {
             return refusal;
         }
-        return rules.checkBackupNotBeingDeleted(backupId);
+        return rules.checkBackupNotBeingDeleted(backupId, action == JobAction.HOLD_BACKUP);
     }
 
     private void copyBackup(AttemptRun run, String backupId, @Nullable String restoreRequestId) {

@@ -13,6 +13,7 @@ import dev.custody.model.Backup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +114,8 @@ public record BackupRetention(PrimaryContext context) {
                         .map(StoredBackup::label)
                         .filter(label -> !label.lostRanges().isEmpty())
                         .map(Backup::id)
-                        .toList());
+                        .toList(),
+                new TreeMap<>(context.getRefusedDeletions()));
     }
 
     private boolean isInEffect(BackupTable.Pin pin) {

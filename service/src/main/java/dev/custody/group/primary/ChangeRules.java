@@ -257,9 +257,24 @@ public record ChangeRules(PrimaryContext context) {
                 : null;
     }
 
-    /** The peer may already have deleted its copy, in the belief that nothing protects this one. */
-    public @Nullable Refusal checkBackupNotBeingDeleted(String backupId) {
+    /** The hold or restore for which the peer has refused job {@code jobRequestId} may have ended since. */
+    public @Nullable Refusal checkDeletionNotRefusedByPeer(String backupId, String jobRequestId, PeerReport report) {
+        return jobRequestId.equals(
+                        report.branch().resolveUsage().refusedDeletions().get(backupId))
+                ? refuse(
+                        RefusalReason.BACKUP_IN_USE,
+                        "{peer} has refused this deletion, because backup " + backupId
+                                + " was held or being restored. Next: repeat this command with a new request ID")
+                : null;
+    }
+
+    /**
+     * The peer may already have deleted its copy, in the belief that nothing protects this one. A use that begins and ends during
+     * this region's own deletion could make only the peer refuse, whereas a hold lasts.
+     */
+    public @Nullable Refusal checkBackupNotBeingDeleted(String backupId, boolean isHold) {
         return context.getPeerDeletions().containsBackup(backupId)
+                        || (!isHold && context.getAllCopiesDeletionIds().contains(backupId))
                 ? refuse(
                         RefusalReason.UNKNOWN_BACKUP,
                         "backup " + backupId + " is being deleted in both regions. Next: custody backup list {group}")

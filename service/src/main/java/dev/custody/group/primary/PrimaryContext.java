@@ -24,6 +24,8 @@ import dev.custody.storage.Layers;
 import dev.custody.storage.StateBudget;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class PrimaryContext {
 
     private final List<String> pendingDeletionIds = new ArrayList<>();
     private final List<String> allCopiesDeletionIds = new ArrayList<>();
+    private final Map<String, String> refusedDeletions = new TreeMap<>();
     private final PeerDeletions peerDeletions = new PeerDeletions();
     private BackupUsage peerBackupUsage = BackupUsage.NONE;
     private boolean stopped;
@@ -140,6 +143,11 @@ public final class PrimaryContext {
     /** Returns the list that is reported as {@link BackupUsage#deletingIds}. */
     public List<String> getAllCopiesDeletionIds() {
         return allCopiesDeletionIds;
+    }
+
+    /** Returns the map that is reported as {@link BackupUsage#refusedDeletions}. */
+    public Map<String, String> getRefusedDeletions() {
+        return refusedDeletions;
     }
 
     /** Returns that of the peer's last report in this term. */
