@@ -10,6 +10,7 @@ import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.BackupCopies;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -105,6 +106,14 @@ public final class CopyQueue {
 
     public boolean hasPendingDryRun() {
         return pendingDryRunCount > 0;
+    }
+
+    /** Returns this side's capacity only if {@code peerReport} asks for it, because measuring it encodes the group's state. */
+    public @Nullable CopyCapacity findRequestedCapacity(@Nullable PeerReport peerReport) {
+        return peerReport != null && peerReport.branch().asksForCopyCapacity()
+                ? new CopyCapacity(
+                        context.getLog().getAvailableBytes(), new StateLimits(context).computeMaxIncomingSpecBytes())
+                : null;
     }
 
     public void copyBackup(

@@ -5,11 +5,9 @@ import dev.custody.group.delta.DeltaReceiver;
 import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
-import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.BranchReport;
-import dev.custody.mirror.CopyCapacity;
 import dev.custody.mirror.CopyOffer;
 import dev.custody.mirror.CopyProgress;
 import dev.custody.mirror.PeerReport;
@@ -97,7 +95,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         receiver.describeCopyProgress(),
                         new BackupRetention(context).describeUsage(),
                         mirror.getCopyQueue().hasPendingDryRun(),
-                        findCopyCapacity()),
+                        mirror.getCopyQueue().findRequestedCapacity(mirror.findPeerReport())),
                 context.getLog().listEntryNodes(),
                 mirror.getSender().describeBacklog(LagControl.computeMaxStartAgeMillis(state)),
                 mirror.getChannel().listStalledReplicas(),
@@ -111,15 +109,6 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
             return state.getBranch().getStagedBytes();
         }
         return state.getCustody().atFork() ? state.getResync().getReceivedBytes() : 0;
-    }
-
-    /** It is measured only on request, because that encodes the group's state. */
-    private @Nullable CopyCapacity findCopyCapacity() {
-        PeerReport peerReport = mirror.findPeerReport();
-        return peerReport != null && peerReport.branch().asksForCopyCapacity()
-                ? new CopyCapacity(
-                        context.getLog().getAvailableBytes(), new StateLimits(context).computeMaxIncomingSpecBytes())
-                : null;
     }
 
     private @Nullable Integer findResyncPriority() {
