@@ -3,12 +3,15 @@ package dev.custody.cli.commands;
 import static dev.custody.cli.commands.Formats.formatCount;
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.client.JobRunner;
@@ -130,17 +133,47 @@ final class BackupDeleteCommand extends BulkBackupCommand {
                 .flatMap(Optional::stream)
                 .anyMatch(copy -> !copy.storedIn().equals(region.getRegionName())
                         && copy.lostRanges().isEmpty());
-        JobRunner.Order order = createOrder(
-                JobAction.DELETE_BACKUP,
-                hasOtherCopy ? JobTarget.selectRedundantBackup(backupId) : JobTarget.selectBackup(backupId));
+        // A retry keeps the first submission's condition, although the other copy may have come or gone since.
+        boolean requiresPeerCopy =
+                conflictsWithKnownJob(region, selectCopy(hasOtherCopy)) ? !hasOtherCopy : hasOtherCopy;
+        JobRunner.Order order = createOrder(JobAction.DELETE_BACKUP, selectCopy(requiresPeerCopy));
         confirmChange("Delete backup %s in %s? %s"
                 .formatted(
                         backupId,
                         region.getRegionName(),
-                        hasOtherCopy
+                        requiresPeerCopy
                                 ? "The other region keeps its copy."
                                 : "No other complete copy is known, and it cannot be recomputed."));
         return runJob(region, order, FollowUp.NONE);
+    }
+
+    private JobTarget selectCopy(boolean requiresPeerCopy) {
+        return requiresPeerCopy
+                ? JobTarget.selectRedundantBackup(getBackupId())
+                : JobTarget.selectBackup(getBackupId());
+    }
+
+    private boolean conflictsWithKnownJob(ApiClient region, JobTarget target) {
+        String requestId = changeOptions.getRequestId();
+        if (region.findJob(requestId).isEmpty()) {
+            return false;
+        }
+        var dryRun = new JobRunner.Order(
+                requestId,
+                JobAction.DELETE_BACKUP,
+                GroupSelection.selectNames(List.of(getGroupName())),
+                false,
+                true,
+                target);
+        try {
+            new JobRunner(region, getDeadline(), output::printWarning).submitJob(dryRun);
+            return false;
+        } catch (ApiException exception) {
+            if (exception.getCode() != ApiError.Code.REQUEST_ID_CONFLICT) {
+                throw exception;
+            }
+            return true;
+        }
     }
 
     private static void checkRegionsAnswered(RegionResponses<?> responses) {

@@ -1,13 +1,12 @@
 package dev.custody.cli.commands;
 
 import dev.custody.cli.client.ClusterClient;
-import dev.custody.cli.client.JobRunner;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Sets or clears the hold in each region that stores a backup. */
+/** Sets or clears the hold. A region without a copy gets an empty job, so that a retry acts on no later copy. */
 abstract class BackupHoldCommand extends BulkBackupCommand {
     @Mixin
     private RegionFilter regionFilter;
@@ -15,11 +14,7 @@ abstract class BackupHoldCommand extends BulkBackupCommand {
     final int setHold(ClusterClient cluster, JobAction action) {
         ClusterClient regions = regionFilter.restrictClient(cluster);
         JobTarget target = regions.listRegions().size() > 1 ? JobTarget.ALL_COPIES : JobTarget.NONE;
-        if (!selectionOptions.isSingleId()) {
-            return runOnSelection(regions, action, target);
-        }
-        JobRunner.Order order = createOrder(action, target.withBackup(getBackupId()));
-        return runJobs(findHolders(regions), order, FollowUp.NONE);
+        return runOnSelection(regions, action, target);
     }
 
     @Command(name = "hold", description = "Refuse to delete backups until they are unheld.")

@@ -258,6 +258,43 @@ class BackupChangeCommandsTest {
                 .containsOnly(expectsAllCopies);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"hold", "unhold"})
+    void recordsRequestForOneIdInRegionWithoutCopy(String command) {
+        cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
+        answerJobs(cluster.south);
+
+        assertThat(cluster.runCommand("backup %s %s".formatted(command, BACKUP_ID))
+                        .exitCode())
+                .isEqualTo(ExitCode.DONE);
+
+        assertThat(listSubmissions())
+                .extracting(request -> request.at("/backups/ids/0").asText())
+                .containsExactly(BACKUP_ID, BACKUP_ID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsDeletionOfOneCopyWithItsFirstCondition(boolean requiredPeerCopy) {
+        JobView job =
+                ApiSamples.createJob("north", JobAction.DELETE_BACKUP, null, Map.of(), createRow(BACKUP_ID, null));
+        cluster.north.setHandler("/v1/jobs/" + job.requestId(), _ -> job);
+        cluster.north.setHandler(
+                "/v1/jobs",
+                request -> request.body().at("/target/require_peer_copy").asBoolean() == requiredPeerCopy
+                        ? job
+                        : new ApiError(ApiError.Code.REQUEST_ID_CONFLICT, "other parameters"));
+        if (requiredPeerCopy) {
+            cluster.south.setHandler(
+                    "/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
+        }
+
+        FakeCluster.Result result = cluster.runCommand(
+                "backup delete %s --region north --yes --request-id %s".formatted(BACKUP_ID, job.requestId()));
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.DONE);
+    }
+
     @Test
     void restoresNothingThatSilentRegionMayHaveTakenOver() {
         cluster.setGroups(
