@@ -86,6 +86,27 @@ class MaintenanceTest {
     }
 
     @Test
+    void changesNothingForSupersededRequest() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        ZooKeeperRegion node = nodes.getFirst();
+        createLedGroup(node);
+        region.startNode("n4");
+        stopNode(nodes, 2);
+        var superseded = new IllegalStateException("superseded");
+        Maintenance maintenance = createMaintenance(node).restrictToChange(() -> {
+            throw superseded;
+        });
+
+        assertThatThrownBy(() -> maintenance.setDraining("n3", true, false)).isSameAs(superseded);
+        assertThatThrownBy(() -> maintenance.removeNode("n3", true, false)).isSameAs(superseded);
+        assertThatThrownBy(() -> maintenance.recoverGroups(List.of(GROUP_NAME), Set.of("n3"), true, null, false))
+                .isSameAs(superseded);
+
+        assertThat(node.listNodes()).hasSize(4).noneMatch(NodeStatus::draining);
+        assertThat(node.findPlacement(GROUP_NAME).inSync()).hasSize(3);
+    }
+
+    @Test
     void announcesLinkAddressOfGatewayOnlyWhileItHoldsReplicas() throws InterruptedException {
         List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
         nodes.getFirst().createGroups(List.of(GROUP_NAME)).join();
