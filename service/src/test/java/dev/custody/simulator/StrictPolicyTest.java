@@ -250,6 +250,26 @@ final class StrictPolicyTest {
         assertThat(pair.north.awaitStatus("new").writeRestriction()).isEqualTo(WriteRestriction.NONE);
     }
 
+    @Test
+    void defaultPolicyHoldsWritesOfANewGroupThatPrecedeItsContactWithAFullStandby() {
+        Runnable endOutage = startOutage(Outage.STANDBY_FULL);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        pair.cutLink();
+        pair.north.region().placeGroup("new");
+        pair.north.awaitReply("new", new GroupRequest.ApplySpec(Deployment.createSpec("new", 60_000, false), false));
+        assertThat(new ModelDisk(pair.north, "new", null, new byte[BLOCK_BYTES]).tryWrite())
+                .isNull();
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+
+        assertThat(pair.north.awaitStatus("new").writeRestriction()).isEqualTo(WriteRestriction.HELD);
+        assertThat(pair.north.awaitStatus("new").protection()).isEqualTo(Protection.STANDBY_FULL);
+
+        endOutage.run();
+        pair.awaitMirrored(pair.north, "new");
+        assertThat(pair.north.awaitStatus("new").writeRestriction()).isEqualTo(WriteRestriction.NONE);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"PAUSE_MIRROR", "TAKEOVER"})
     void staysSuspendedUntilProtectedAgain(JobAction action) {

@@ -365,10 +365,9 @@ public final class GroupMirror {
         return rules.computeMirrorState(isPeerReachable(), peerReport);
     }
 
-    /** Returns whether the standby is full, and the group would otherwise be protected. */
-    boolean lacksOnlyStandbySpace() {
-        return computeMirrorState() == Protection.STANDBY_FULL
-                && rules.computeMirrorState(true, null) == Protection.PROTECTED;
+    /** Returns what {@link #computeMirrorState} would if the standby had space. */
+    Protection computeStateIgnoringSpace() {
+        return rules.computeMirrorState(isPeerReachable(), null);
     }
 
     /** {@code divergedBytes} is the data written here since the fork. */

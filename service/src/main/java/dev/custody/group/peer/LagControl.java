@@ -157,23 +157,25 @@ public final class LagControl {
                 .equals(context.getCommitted().getCustody().current())) {
             return false;
         }
-        if (mirror.lacksOnlyStandbySpace()) {
+        if (mirror.computeStateIgnoringSpace() != Protection.PROTECTED && !isSeedingNewGroup()) {
+            return false;
+        }
+        if (mirror.computeMirrorState() == Protection.STANDBY_FULL) {
             // No delta can shorten the backlog, so a later start would only be closer to the RPO.
-            return true;
+            return mirror.measureMaxAgeMillis() <= spec.rpoMillis();
         }
         long marginMillis = spec.rpoMillis()
                 / (mirror.getSender().hasJustCompletedTransfer()
                         ? START_MARGINS_PER_RPO
                         : UNMEASURED_START_MARGINS_PER_RPO);
-        return (mirror.computeMirrorState() == Protection.PROTECTED || isSeedingNewGroup())
-                && mirror.canSendDeltas()
+        return mirror.canSendDeltas()
                 && mirror.measureMaxAgeMillis() <= spec.rpoMillis() - throttle.getBacklogMillis() - marginMillis;
     }
 
     /** Writers that start before the first delta has arrived could otherwise outrun the link without a bound. */
     private boolean isSeedingNewGroup() {
         GroupState state = context.getCommitted();
-        return mirror.computeMirrorState() == Protection.SEEDING
+        return mirror.computeStateIgnoringSpace() == Protection.SEEDING
                 && state.getChain().getOldest().snapshot().isInitial()
                 && state.wasCreatedEmpty()
                 && !state.getCustody().splitBrainRisk();

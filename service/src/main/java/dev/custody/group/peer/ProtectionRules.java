@@ -41,20 +41,20 @@ record ProtectionRules(PrimaryContext context, GroupMirror mirror) {
                 && context.getCommitted().findDeltaBase() == null) {
             return Protection.NO_COMMON_SNAPSHOT;
         }
+        boolean isPeerFull = peerReport != null && !peerReport.hasSpace();
         if (custody.atFork() || peer.atFork()) {
-            boolean isPeerFull = peer.atFork() && peerReport != null && !peerReport.hasSpace();
-            return isPeerFull ? Protection.STANDBY_FULL : Protection.RESYNCING;
+            return peer.atFork() && isPeerFull ? Protection.STANDBY_FULL : Protection.RESYNCING;
         }
         if (custody.current().isStandby() || layout == null) {
             return Protection.UNKNOWN;
         }
         if (peer.snapshotIds().getLast().equals(Snapshot.INITIAL.id())) {
-            return Protection.SEEDING;
+            return isPeerFull ? Protection.STANDBY_FULL : Protection.SEEDING;
         }
         if (!peer.snapshotIds().contains(acknowledged.id()) && peer.custody().isStandby()) {
             return Protection.NO_COMMON_SNAPSHOT;
         }
-        if (peerReport != null && !peerReport.hasSpace()) {
+        if (isPeerFull) {
             return Protection.STANDBY_FULL;
         }
         // A takeover that has been heard of counts at once, before the entry that records it commits.
