@@ -8,9 +8,16 @@
 for every chunk. The active side keeps its old snapshots until the standby acknowledges.
 
 **Fix.** The sender sends a delta that has only zero extents, and skips a partly staged one with data, which the standby then drops. The receiver
-asks for space only once a delta has data. Trims that share their delta with unmirrored data still wait for that data's space.
+asks for space only once a delta has data.
 
-**Open.** A snapshot is atomic, so that data must be stored before the trim frees anything. Lending such deltas a part of the reserve was considered and
-rejected: the sender cannot tell whether a trim frees blocks on the standby, so the ordinary discards of many groups would use up the loan, and leave rewrites less room.
+**A trim beside data.** A standby is usually full because data is waiting, so a trim nearly always shares its delta with some, and still freed nothing. A snapshot is
+atomic, so that data must be stored first. The sender now counts in the background what the zero extents free in the standby's snapshot, and the staged data that the
+delta replaces (`FreeingDeltas`). If that exceeds the rest of its data, and the rest fits in half of a quarter of the reserve, the standby stages it there.
 
-**Test.** `FullStandbyTest`.
+**Rejected.** Sending the trim ahead of the data would give the standby a state that the disks never had. Admitting any delta with a zero extent to the reserve
+would let ordinary discards use it up.
+
+**Cost.** Where a backup on the standby keeps the trimmed blocks, the space is not returned, and rewrites have a quarter of the reserve instead of half.
+A delta with more data than that (512 MiB on a volume of 32 GiB or more) needs space, because the standby must hold both snapshots until it is complete.
+
+**Tests.** `FullStandbyTest`, `StandbyReserveTest`.

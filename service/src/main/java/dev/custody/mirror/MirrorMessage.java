@@ -55,6 +55,7 @@ public sealed interface MirrorMessage extends Message {
      * @param bypassesLog whether the standby should store the blocks in bulk files
      * @param completed the target snapshot, in the last chunk only
      * @param sharing if not null, the chunk is sent to its entry node, which passes it to the standby's other replicas
+     * @param freesSpace whether the rest of the delta frees more than it takes, so that it may use the standby's reserve
      */
     @Wire(8)
     record DeltaChunk(
@@ -68,7 +69,8 @@ public sealed interface MirrorMessage extends Message {
             @Wire(8) ChunkPayload payload,
             @Wire(9) boolean bypassesLog,
             @Wire(10) @Nullable Snapshot completed,
-            @Wire(15) @Nullable PayloadSharing sharing)
+            @Wire(15) @Nullable PayloadSharing sharing,
+ @Wire(16) boolean freesSpace)
             implements MirrorMessage {
         public DeltaChunk(
                 UUID groupId,
@@ -92,7 +94,7 @@ public sealed interface MirrorMessage extends Message {
                     payload,
                     bypassesLog,
                     completed,
-                    null);
+                    null, false);
         }
 
         @Override
@@ -131,7 +133,7 @@ public sealed interface MirrorMessage extends Message {
                     endAddress,
                     newPayload,
                     bypassesLog,
-                    completed);
+                    completed, null, freesSpace);
         }
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A primary's committed view of a group, as sent to the peer region. Only {@code record} is logged there.
  *
  * @param stagedTargetId the snapshot whose delta is staged below {@code stagedAddress}, on the disks or in a branch
- * @param stagedBytes the data staged so far, during a resync or in a branch; otherwise 0
+ * @param stagedBytes the data staged so far, during a resync, in a branch or by a standby without space; otherwise 0
  * @param resyncPriority the priority that an operator gave the resync that is under way
  * @param hasSpace whether a standby has room for more of a delta
  * @param ageMillis the age of the sender's oldest write that its oldest snapshot lacks; 0 without one, or {@link #UNKNOWN_AGE_MILLIS}
@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param backlog null unless the sender is transferring a delta to its standby
  * @param unguardedWriters the clients that could write stale data if the sender, a standby, became active
  * @param stalledNodes the receiver's replicas to which the sender's bulk messages are lost
+ * @param maxFreeingDeltaBytes the further data that a standby without space stages for a delta that frees more than that
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -42,7 +43,8 @@ public record PeerReport(
         @Wire(20) List<String> replicaNodes,
         @Wire(21) @Nullable DeltaBacklog backlog,
         @Wire(22) List<String> stalledNodes,
-        @Wire(30) List<String> unguardedWriters) {
+        @Wire(30) List<String> unguardedWriters,
+        @Wire(31) long maxFreeingDeltaBytes) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -65,6 +67,7 @@ public record PeerReport(
                 replicaNodes,
                 backlog,
                 stalledNodes,
-                unguardedWriters);
+                unguardedWriters,
+ maxFreeingDeltaBytes);
     }
 }

@@ -180,13 +180,21 @@ final class FollowerSet {
 
     /** Returns the space on the fullest replica that commits wait for, this one included. */
     long findMinAvailableBytes() {
-        long availableBytes = context.store().getAvailableBytes();
+        return findMinBytes(context.store().getAvailableBytes(), context.outbox()::getAvailableBytes);
+    }
+
+    long findMinExtendedBytes() {
+        return findMinBytes(context.store().getExtendedBytes(), context.outbox()::getExtendedBytes);
+    }
+
+    private long findMinBytes(long localBytes, ToLongFunction<NodeId> getFollowerBytes) {
+        long byteCount = localBytes;
         for (FollowerProgress follower : followers.values()) {
             if (follower.isNearlyCaughtUp() || isRequired(follower.getNode())) {
-                availableBytes = Math.min(availableBytes, context.outbox().getAvailableBytes(follower.getNode()));
+                byteCount = Math.min(byteCount, getFollowerBytes.applyAsLong(follower.getNode()));
             }
         }
-        return availableBytes;
+        return byteCount;
     }
 
     private void updateShortage() {

@@ -6,7 +6,7 @@ import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.replication.ReplicationMessage.LeaseRevoked;
 import dev.custody.replication.ReplicationMessage.RevokeLease;
 import dev.custody.runtime.EventLoop;
-import dev.custody.storage.StateBudget;
+import dev.custody.storage.ShardStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,8 +43,7 @@ final class LeaseTable {
         startMillis = loop.getMonotonicMillis();
     }
 
-    LeaseReply answerRequest(
-            NodeId requester, LeaseRequest request, long availableBytes, StateBudget.Usage stateUsage) {
+    LeaseReply answerRequest(NodeId requester, LeaseRequest request, ShardStore store) {
         PairState pair = getPair(requester);
         boolean granted = !detector.isReplaced(requester) && pair.revokedTerms.isEmpty();
         if (granted) {
@@ -52,7 +51,7 @@ final class LeaseTable {
         }
         pair.revokedTerms.forEach((groupId, term) -> outbox.send(requester, new RevokeLease(groupId, term)));
         return new LeaseReply(
-                requester.bootId(), request, granted, availableBytes, detector.isLocalNodeStopping(), stateUsage);
+                requester.bootId(), request, granted, store.getAvailableBytes(), detector.isLocalNodeStopping(), store.getStateBudget().getLocalUsage(), store.getExtendedBytes());
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

@@ -62,7 +62,7 @@ final class Outbox {
                             0,
                             store.getAvailableBytes(),
                             List.of(message),
-                            getChannel(destination).creditWithheld));
+                            getChannel(destination).creditWithheld, store.getExtendedBytes()));
         } else {
             Channel channel = getChannel(destination);
             channel.addMessage(message);
@@ -100,7 +100,7 @@ final class Outbox {
                 || batch.sentByteCount() > channel.requestedByteCount) {
             detector.recordProgress(sender.name());
         }
-        channel.availableBytes = batch.availableBytes();
+        recordAvailableBytes(sender, batch.availableBytes(), batch.extendedBytes());
         channel.creditWithheldByDestination = batch.creditWithheld();
         channel.creditedByteCount = Math.max(channel.creditedByteCount, batch.creditedByteCount());
         channel.runSenders();
@@ -109,14 +109,22 @@ final class Outbox {
         }
     }
 
-    void recordAvailableBytes(NodeId sender, long availableBytes) {
-        getChannel(sender).availableBytes = availableBytes;
+    void recordAvailableBytes(NodeId sender, long availableBytes, long extendedBytes) {
+        Channel channel = getChannel(sender);
+        channel.availableBytes = availableBytes;
+        channel.extendedBytes = extendedBytes;
     }
 
     /** Returns the space that {@code destination} last reported, less the entries and payloads on their way to it. */
     long getAvailableBytes(NodeId destination) {
         Channel channel = getChannel(destination);
-        return Math.max(0, channel.availableBytes - channel.countUncreditedBytes() - channel.payloadByteCount);
+        return channel.deductBytesInFlight(channel.availableBytes);
+    }
+
+    /** Like {@link #getAvailableBytes}, for {@link ShardStore#getExtendedBytes}. */
+    long getExtendedBytes(NodeId destination) {
+        Channel channel = getChannel(destination);
+        return channel.deductBytesInFlight(channel.extendedBytes);
     }
 
     /** Counts a payload, which is outside the window, against the space. {@code byteCount} is negative for its release. */
@@ -144,6 +152,7 @@ final class Outbox {
         final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
         long creditedByteCount;
         long payloadByteCount;
+        long extendedBytes;
         boolean creditWithheldByDestination;
 
         /** Unlimited until the first report, which precedes the first acknowledgement. */
@@ -192,6 +201,10 @@ final class Outbox {
 
         long countUncreditedBytes() {
             return sentByteCount + batchByteCount - creditedByteCount;
+        }
+
+        long deductBytesInFlight(long reportedBytes) {
+            return Math.max(0, reportedBytes - countUncreditedBytes() - payloadByteCount);
         }
 
         void runSenders() {
@@ -245,7 +258,7 @@ final class Outbox {
                     returnedByteCount,
                     store.getAvailableBytes(),
                     messages,
-                    creditWithheld);
+                    creditWithheld, store.getExtendedBytes());
             messages = new ArrayList<>();
             batchByteCount = 0;
             creditNeeded = false;

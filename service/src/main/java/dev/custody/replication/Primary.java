@@ -78,6 +78,11 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public long getMinExtendedBytes() {
+        return followers.findMinExtendedBytes();
+    }
+
+    @Override
     public boolean requestSpace(long byteCount) {
         return !closed && followers.requestSpace(byteCount);
     }

@@ -218,8 +218,7 @@ public final class ReplicaManager {
                     .answerRequest(
                             sender,
                             request,
-                            context.store().getAvailableBytes(),
-                            context.store().getStateBudget().getLocalUsage());
+                            context.store());
             context.detector().sendMessage(sender.name(), reply, request.batched());
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
             context.leases().recordReply(sender, reply);
@@ -228,7 +227,7 @@ public final class ReplicaManager {
             }
             // A batch, which reports the space too, overtakes a batched reply.
             if (!reply.request().batched() || context.detector().isIdle(sender.name())) {
-                context.outbox().recordAvailableBytes(sender, reply.availableBytes());
+                context.outbox().recordAvailableBytes(sender, reply.availableBytes(), reply.extendedBytes());
             }
             context.detector().recordReply(sender, reply);
         } else if (message instanceof ReplicationBatch batch && batch.receiverBootId() == bootId) {

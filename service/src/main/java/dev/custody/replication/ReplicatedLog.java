@@ -22,6 +22,9 @@ public interface ReplicatedLog {
     /** Returns the space for block data on the fullest replica that commits wait for. */
     long getMinAvailableBytes();
 
+    /** Like {@link #getMinAvailableBytes}, for {@link dev.custody.storage.ShardStore#getExtendedBytes}. */
+    long getMinExtendedBytes();
+
     /**
      * Returns whether {@code byteCount} of block data fit on every replica that commits wait for. If not, the members
      * without that space leave the in-sync set, provided that two others remain, so a later call may succeed.

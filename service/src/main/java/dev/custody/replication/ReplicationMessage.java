@@ -32,6 +32,7 @@ public sealed interface ReplicationMessage extends Message {
      * @param availableBytes the space for block data on the sender, here and in a batch
      * @param stopping the sender is about to exit, and asks to be removed from the in-sync sets
      * @param stateUsage that of the sender's shard
+     * @param extendedBytes see {@link dev.custody.storage.ShardStore#getExtendedBytes}; here and in a batch
      */
     @Wire(16)
     record LeaseReply(
@@ -40,7 +41,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(3) boolean granted,
             @Wire(4) long availableBytes,
             @Wire(5) boolean stopping,
-            @Wire(6) StateBudget.@Nullable Usage stateUsage)
+            @Wire(6) StateBudget.@Nullable Usage stateUsage,
+            @Wire(7) long extendedBytes)
             implements ReplicationMessage {}
 
     /**
@@ -57,7 +59,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(3) long creditedByteCount,
             @Wire(4) long availableBytes,
             @Wire(5) List<ReplicaMessage> messages,
-            @Wire(6) boolean creditWithheld)
+            @Wire(6) boolean creditWithheld,
+            @Wire(7) long extendedBytes)
             implements ReplicationMessage {
         @Override
         public boolean isBulk() {

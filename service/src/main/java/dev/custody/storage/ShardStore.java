@@ -39,7 +39,10 @@ public interface ShardStore {
     /** Returns the recently measured free space that block data may use, less a reserve and the next checkpoint's needs. */
     long getAvailableBytes();
 
-    /** Returns the size of that reserve. */
+    /** Like {@link #getAvailableBytes}, plus a part of the reserve, for block data that frees more than it takes. */
+    long getExtendedBytes();
+
+    /** Returns the size of the reserve. */
     long getReservedBytes();
 
     /** Removes the group's replica, if any, whose {@link GroupStore} is then unusable. Durable through {@link #sync}. */

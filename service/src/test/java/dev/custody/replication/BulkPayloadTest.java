@@ -251,7 +251,7 @@ class BulkPayloadTest extends GroupFixture {
         assertThat(List.of(
                         new BulkPayload(groupId, 1, 1, 1, List.of(), 1, blocks),
                         new SharedPayload(groupId, new UUID(0, 1), 1, blocks),
-                        new ReplicationBatch(1, 0, 0, 0, List.of(append), false)))
+                        new ReplicationBatch(1, 0, 0, 0, List.of(append), false, 0)))
                 .map(codec::encodeMessage)
                 .allSatisfy(body ->
                         assertThatThrownBy(() -> codec.decodeMessage(body)).hasMessageContaining("checksum"));

@@ -90,6 +90,11 @@ final class SyncTrackingStore implements ShardStore {
     }
 
     @Override
+    public long getExtendedBytes() {
+        return delegate.getExtendedBytes();
+    }
+
+    @Override
     public StateBudget getStateBudget() {
         return delegate.getStateBudget();
     }

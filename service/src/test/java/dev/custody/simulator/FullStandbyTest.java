@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby has half of the disk, and no space for the other half, of which it may have staged a part. */
 final class FullStandbyTest {
@@ -52,18 +51,33 @@ final class FullStandbyTest {
         checkSpaceIsFreed();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a trim waits for a full standby if its delta has any data",
-            withExceptions = AssertionError.class)
-    void trimFreesBothRegionsBesideSmallWrite() {
-        fillStandby(false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void trimFreesBothRegionsBesideSmallWrite(boolean isPartlyStaged) {
+        fillStandby(isPartlyStaged);
 
         // In the other order, a snapshot between the two would carry the trim alone.
         pair.writeBytes(pair.north, BLOCK_BYTES);
         pair.awaitWrite(pair.startWrite(pair.north, BLOCK_BYTES, 2 * HALF_BYTES - BLOCK_BYTES, null));
 
         checkSpaceIsFreed();
+    }
+
+    @Test
+    void trimOfUnwrittenRangeDoesNotAdmitDataToTheReserve() {
+        fillStandby(false);
+        List<Long> allocatedBytes = listStandbyAllocatedBytes();
+
+        pair.awaitWrite(pair.startWrite(pair.north, HALF_BYTES + 16 * BLOCK_BYTES, HALF_BYTES - 16 * BLOCK_BYTES, null));
+
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(listStandbyAllocatedBytes()).isEqualTo(allocatedBytes);
+    }
+
+    private List<Long> listStandbyAllocatedBytes() {
+        return pair.south.region().listNodes().stream()
+                .map(node -> node.getVolume().getAllocatedBytes())
+                .toList();
     }
 
     private void fillStandby(boolean isPartlyStaged) {

@@ -27,8 +27,8 @@ final class ChunkReceiver {
     interface Target {
         boolean isAcceptable(Delta delta);
 
-        /** Returns whether the data blocks of an acceptable delta fit. */
-        default boolean requestSpace() {
+        /** Returns whether the data blocks of an acceptable delta fit. See {@link DeltaChunk#freesSpace}. */
+        default boolean requestSpace(boolean freesSpace) {
             return true;
         }
 
@@ -117,7 +117,7 @@ final class ChunkReceiver {
         if (chunk.payload().isCompressed() || chunk.payload().blocks().getDataBlockCount() > 0) {
             deltaWithData = delta;
         }
-        if (!isAcceptable(delta)) {
+        if (!isAcceptable(chunk)) {
             context.publish(() -> target.sendState(arrival.peerNode(), delta));
             return;
         }
@@ -144,7 +144,7 @@ final class ChunkReceiver {
     private boolean stageNextChunk(Arrival offer) {
         Delta delta = offer.chunk().delta();
         // Custody can change while a chunk is held.
-        DeltaChunk chunk = isAcceptable(delta) ? sequencer.pollChunk(target.getStagedAddress(delta)) : null;
+        DeltaChunk chunk = isAcceptable(offer.chunk()) ? sequencer.pollChunk(target.getStagedAddress(delta)) : null;
         if (chunk == null) {
             return false;
         }
@@ -164,8 +164,9 @@ final class ChunkReceiver {
         return true;
     }
 
-    private boolean isAcceptable(Delta delta) {
-        return target.isAcceptable(delta) && (!delta.equals(deltaWithData) || target.requestSpace());
+    private boolean isAcceptable(DeltaChunk chunk) {
+        Delta delta = chunk.delta();
+        return target.isAcceptable(delta) && (!delta.equals(deltaWithData) || target.requestSpace(chunk.freesSpace()));
     }
 
     private void chargeUntilCommit(int byteCount) {

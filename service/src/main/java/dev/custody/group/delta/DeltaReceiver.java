@@ -85,6 +85,14 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         return context.getLog().getAvailableBytes() > 0;
     }
 
+    /**
+     * See {@link PeerReport#maxFreeingDeltaBytes}. The other half of the space covers the delta's overhead, or a concurrent
+     * one. A resync frees nothing, because the backup keeps the fork's blocks.
+     */
+    public long computeMaxFreeingDeltaBytes() {
+        return hasSpace() || context.getCommitted().getCustody().atFork() ? 0 : context.getLog().getMinExtendedBytes() / 2;
+    }
+
     public long countResyncLinkBytes(long intervalMillis) {
         return resyncLinkBytes.countRecentBytes(context.getLoop().getMonotonicMillis(), intervalMillis);
     }
@@ -154,8 +162,8 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     }
 
     @Override
-    public boolean requestSpace() {
-        return context.getLog().requestSpace(1);
+    public boolean requestSpace(boolean freesSpace) {
+        return context.getLog().requestSpace(1) || (freesSpace && context.getLog().getMinExtendedBytes() > 0);
     }
 
     private boolean allowsSender(GroupState state, Delta delta) {

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from the two regions' records whether the live history is sent, from which snapshot, and how urgently. */
-record DeltaRules(PrimaryContext context, LongSupplier ageMillis, ZeroDeltas zeroDeltas) {
+record DeltaRules(PrimaryContext context, LongSupplier ageMillis, ZeroDeltas zeroDeltas, FreeingDeltas freeingDeltas) {
 
     /** Returns whether the peer is a standby at a retained snapshot, with room for all unmirrored changes. */
     boolean canMirror(PeerReport report) {
@@ -29,9 +29,11 @@ record DeltaRules(PrimaryContext context, LongSupplier ageMillis, ZeroDeltas zer
 
     /** Returns whether the peer has room for the changes up to {@code layerId}. {@link #canMirrorBranch} judges a branch's. */
     boolean hasRoomFor(PeerReport report, long layerId) {
-        return report.hasSpace()
-                || targetsBranch()
-                || zeroDeltas.hasOnlyZeroes(requireNonNull(findBase()).layerId(), layerId);
+        if (report.hasSpace() || targetsBranch()) {
+            return true;
+        }
+        long baseLayerId = requireNonNull(findBase()).layerId();
+        return zeroDeltas.hasOnlyZeroes(baseLayerId, layerId) || freeingDeltas.freesSpace(report, baseLayerId, layerId);
     }
 
     /** A seal that has been reported but not yet committed here does not interrupt the branch's transfer. */

@@ -73,7 +73,7 @@ public final class DeltaSender {
             BranchBudget budget) {
         this.context = context;
         this.slot = new TransferSlot(transfers, channel);
-        this.rules = new DeltaRules(context, ageMillis, new ZeroDeltas(context.getLayers()));
+        this.rules = new DeltaRules(context, ageMillis, new ZeroDeltas(context.getLayers()), new FreeingDeltas(context));
         this.budget = budget;
         this.channel = channel;
         this.damage = new SourceDamage(context);
@@ -237,6 +237,8 @@ public final class DeltaSender {
         transfer = slot.findTransfer();
         if (transfer != null) {
             boolean isPaused = isBranchTransfer && budget.pausesTransfer(transfer.getRemainingBytes());
+            // A transfer to a standby without space stays open only if it passes DeltaRules.hasRoomFor.
+            transfer.setFreesSpace(!report.hasSpace() && !rules.targetsBranch());
             slot.advance(nowMillis, rules.computePrecedence(report), isPaused);
             if (!isBranchTransfer) {
                 transfer.sampleWaitReason();

@@ -82,6 +82,7 @@ public final class DeltaTransfer implements Flow {
     private long connectionGeneration;
     private boolean awaitsRepair;
     private boolean isPaused;
+    private boolean freesSpace;
     private boolean hasStartedChunk;
     private boolean isBlockedByDamage;
 
@@ -165,6 +166,11 @@ public final class DeltaTransfer implements Flow {
         window.updateFollowers(source.getReservedBytes());
     }
 
+    /** See {@link DeltaChunk#freesSpace}. */
+    void setFreesSpace(boolean newValue) {
+        freesSpace = newValue;
+    }
+
     /** A paused transfer starts no chunk, and keeps those in flight. */
     void setPaused(boolean shouldPause) {
         if (isPaused != shouldPause) {
@@ -224,7 +230,7 @@ public final class DeltaTransfer implements Flow {
                         address,
                         ChunkPayload.EMPTY,
                         bypassesLog,
-                        null));
+                        null, null, freesSpace));
         return true;
     }
 
@@ -372,7 +378,7 @@ public final class DeltaTransfer implements Flow {
                         chunk.payload(),
                         bypassesLog,
                         completed,
-                        routes.hasFollowers() ? createSharing(routes.getNodeName(routeIndex)) : null));
+                        routes.hasFollowers() ? createSharing(routes.getNodeName(routeIndex)) : null, freesSpace));
     }
 
     private List<StripeSet> listFollowerStripes() {

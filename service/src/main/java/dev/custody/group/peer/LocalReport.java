@@ -8,6 +8,7 @@ import dev.custody.group.primary.ServerControl;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.BranchReport;
+import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.CopyOffer;
 import dev.custody.mirror.CopyProgress;
 import dev.custody.mirror.PeerReport;
@@ -80,7 +81,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 mirror.computeProtection(),
                 staging == null ? null : staging.delta().targetId(),
                 staging == null ? 0 : staging.endAddress(),
-                staging == null ? 0 : countStagedBytes(state),
+                staging == null ? 0 : countStagedBytes(state, staging),
                 findResyncPriority(),
                 receiver.hasSpace(),
                 mirror.measureMaxAgeMillis(),
@@ -101,14 +102,20 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 mirror.getChannel().listStalledReplicas(),
                 state.getCustody().current().isStandby()
                         ? Stream.ofNullable(state.describeUnguardedWriters()).toList()
-                        : List.of());
+                        : List.of(),
+                receiver.computeMaxFreeingDeltaBytes());
     }
 
-    private static long countStagedBytes(GroupState state) {
+    private long countStagedBytes(GroupState state, Staging staging) {
         if (!state.getCustody().current().isStandby()) {
             return state.getBranch().getStagedBytes();
         }
-        return state.getCustody().atFork() ? state.getResync().getReceivedBytes() : 0;
+        if (state.getCustody().atFork()) {
+            return state.getResync().getReceivedBytes();
+        }
+        return mirror.getReceiver().hasSpace()
+                ? 0
+                : ChangeSize.estimateChanges(context.getLayers(), state.getChain().getNewest().layerId(), staging.layerId()).dataBytes();
     }
 
     private @Nullable Integer findResyncPriority() {

@@ -90,6 +90,10 @@ final class Checkpointer {
         return space.getAvailableBytes(countLogBytes());
     }
 
+    long getExtendedBytes() {
+        return space.getExtendedBytes(countLogBytes());
+    }
+
     private void runPeriodicCheck() {
         boolean isVolumeFull = getAvailableBytes() == 0;
         if (isVolumeFull) {

@@ -126,6 +126,11 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
+    public long getExtendedBytes() {
+        return services.checkpointer().getExtendedBytes();
+    }
+
+    @Override
     public StateBudget getStateBudget() {
         return stateBudget;
     }

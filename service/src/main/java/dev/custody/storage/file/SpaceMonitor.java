@@ -10,6 +10,9 @@ public final class SpaceMonitor {
     private static final long MEASUREMENT_INTERVAL_MILLIS = 10;
     private static final int AMPLE_SPACE_TO_RESERVE_RATIO = 3;
 
+    /** Rewrites may use half of the reserve, so they keep room to fold what the extension holds. */
+    private static final int RESERVE_TO_EXTENSION_RATIO = 4;
+
     private final StorageContext context;
 
     private long nextMeasurementMillis = Long.MIN_VALUE;
@@ -24,6 +27,13 @@ public final class SpaceMonitor {
     public long getAvailableBytes(long logBytes) {
         measureIfDue();
         return Math.max(0, freeBytes - reservedBytes - estimateCheckpointBytes(logBytes));
+    }
+
+    /** See {@link dev.custody.storage.ShardStore#getExtendedBytes}. */
+    public long getExtendedBytes(long logBytes) {
+        measureIfDue();
+        long keptBytes = reservedBytes - reservedBytes / RESERVE_TO_EXTENSION_RATIO;
+        return Math.max(0, freeBytes - keptBytes - estimateCheckpointBytes(logBytes));
     }
 
     /** Returns 1 while space is ample, and falls to 0 as writers come close to being refused. */

@@ -1,0 +1,134 @@
+package dev.custody.group.delta;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
+
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.mirror.ChangeSize;
+import dev.custody.mirror.PeerReport;
+import dev.custody.model.Extent;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Recognizes the deltas whose zero extents free more of a full standby than their data takes. The standby stages them in a
+ * part of its reserve, and enforces that limit itself, so an outdated answer is safe.
+ */
+final class FreeingDeltas {
+    private static final int EXTENTS_PER_STEP = 4_096;
+    private static final long MIN_REUSE_MILLIS = 5_000;
+
+    /** An answer is reused for this many times its scan's duration, so that polling cannot keep a scan running. */
+    private static final int REUSE_FACTOR = 9;
+
+    private record Changes(long baseLayerId, long layerId) {}
+
+    private record Answer(boolean freesSpace, long expiryMillis) {}
+
+    private final PrimaryContext context;
+    private final Map<Changes, Answer> answers = new HashMap<>();
+
+    FreeingDeltas(PrimaryContext context) {
+        this.context = context;
+    }
+
+    /** Returns the answer of the last background scan, or false before the first has ended. */
+    boolean freesSpace(PeerReport report, long baseLayerId, long layerId) {
+        ChangeSize estimate = ChangeSize.estimateChanges(context.getLayers(), baseLayerId, layerId);
+        if (report.maxFreeingDeltaBytes() == 0 || estimate.changedBytes() == estimate.dataBytes()) {
+            return false;
+        }
+        var changes = new Changes(baseLayerId, layerId);
+        Answer answer = answers.getOrDefault(changes, new Answer(false, Long.MIN_VALUE));
+        if (context.getLoop().getMonotonicMillis() >= answer.expiryMillis()) {
+            answers.keySet().removeIf(other -> !isRetained(other));
+            answers.put(changes, new Answer(answer.freesSpace(), Long.MAX_VALUE));
+            context.startScan(new Scan(changes, report)::runStep);
+        }
+        return answer.freesSpace();
+    }
+
+    private boolean isRetained(Changes changes) {
+        Set<Long> layerIds = new HashSet<>(Set.of(Layers.EMPTY));
+        context.getCommitted().getChain().collectLayerIds(layerIds);
+        return layerIds.contains(changes.baseLayerId()) && layerIds.contains(changes.layerId());
+    }
+
+    private final class Scan {
+        private final Changes changes;
+        private final long maxAddedBytes;
+        private final long startMillis = context.getLoop().getMonotonicMillis();
+
+        /** Those of the last slice in which the base's data has not been counted. */
+        private final Deque<Extent> zeroExtents = new ArrayDeque<>();
+
+        private long address;
+
+        /** The delta's data less the staged data, which is either a part of it or is discarded for it. */
+        private long addedBytes;
+
+        private long freedBytes;
+
+        Scan(Changes changes, PeerReport report) {
+            this.changes = changes;
+            maxAddedBytes = report.maxFreeingDeltaBytes();
+            addedBytes = -report.stagedBytes();
+        }
+
+        /** Returns whether another step follows. */
+        boolean runStep() {
+            if (!isRetained(changes) || addedBytes > maxAddedBytes) {
+                return endScan(false);
+            }
+            try {
+                if (!zeroExtents.isEmpty() && freedBytes <= maxAddedBytes) {
+                    countFreedBytes(zeroExtents.removeFirst());
+                } else if (address < END_ADDRESS) {
+                    countAddedBytes();
+                } else {
+                    return endScan(freedBytes > addedBytes);
+                }
+            } catch (CorruptDataException _) {
+                // The store reports the damage to its listener, which starts the repair.
+                return endScan(false);
+            }
+            return true;
+        }
+
+        private void countAddedBytes() {
+            Layers.ExtentSlice slice = context.getLayers()
+                    .listChanges(changes.baseLayerId(), changes.layerId(), address, END_ADDRESS, EXTENTS_PER_STEP);
+            address = slice.endAddress();
+            zeroExtents.clear();
+            for (Extent extent : slice.extents()) {
+                if (extent.zero()) {
+                    zeroExtents.add(extent);
+                } else {
+                    addedBytes += extent.countBlocks() * BLOCK_BYTES;
+                }
+            }
+        }
+
+        private void countFreedBytes(Extent zeroExtent) {
+            Layers.ExtentSlice slice = context.getLayers()
+                    .listChanges(Layers.EMPTY, changes.baseLayerId(), zeroExtent.startAddress(), zeroExtent.endAddress(), EXTENTS_PER_STEP);
+            freedBytes += slice.extents().stream().mapToLong(Extent::countBlocks).sum() * BLOCK_BYTES;
+            if (slice.endAddress() < zeroExtent.endAddress()) {
+                zeroExtents.addFirst(new Extent(slice.endAddress(), zeroExtent.endAddress(), true));
+            }
+        }
+
+        private boolean endScan(boolean freesSpace) {
+            long nowMillis = context.getLoop().getMonotonicMillis();
+            long reuseMillis = Math.max(MIN_REUSE_MILLIS, REUSE_FACTOR * (nowMillis - startMillis));
+            answers.put(changes, new Answer(freesSpace, nowMillis + reuseMillis));
+            return false;
+        }
+    }
+}
