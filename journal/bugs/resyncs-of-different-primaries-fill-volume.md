@@ -6,7 +6,7 @@
 
 **Cause.** Only the primary's node recorded a reservation, and a change of primary forgot it.
 
-**Fix.** Before the point of no return the primary reserves the space on every in-sync member, and goes on once two have answered that it fits
+**Fix.** Before the point of no return the primary reserves the space on every in-sync member, and goes on if two answer that it fits
 (`SpaceReservations`). A member records before it answers, so simultaneous resyncs see each other. The primary renews the part that the logged state still
 expects, and a reservation that is not renewed ends after 20 s.
 
@@ -15,10 +15,11 @@ expects, and a reservation that is not renewed ends after 20 s.
 **A second round.** An independent, model-run test started 48 resyncs of 12 MiB with 294 MiB available. The 24 accepted ones fitted by their blocks, but four stayed
 `standby_full`. A reservation now includes indexes, and an eighth more, up to 128 MiB, for the log and rewrites (`reservesOverheadOfEarlierResync`).
 
-**Open.** The same tester saw by reading that three requests which reach three members in cyclic order each fit on another pair, so all are accepted
-(`SpaceReservationsTest`, expected to fail). Requiring one fixed member would order them, but every stand-down would wait for that member if it is slow.
+**A third round.** The same tester saw by reading that three requests which reach three members in cyclic order each fit on another pair, so all were accepted.
+The primary now waits for every member, as its commit does anyway, and repeats a request that fits on only two. The last request to be repeated sees the others on
+all members (`SpaceReservationsTest`). Always judging the same two members was rejected: it refuses resyncs for good when one of those is the full one.
 
-**Cost.** One round trip inside the region per stand-down that has data left to receive, or 1 s if both followers are silent. Of simultaneous resyncs that do not all
+**Cost.** One round trip inside the region per stand-down that has data left to receive, or up to 1 s if a follower is slow or silent. Of simultaneous resyncs that do not all
 fit, more can be refused than necessary; a repeated command then accepts them.
 
 **Tests.** `BranchSpaceTest.refusesSecondResyncThatOtherNodeLeads` and `acceptsOnlyTheSimultaneousResyncsThatFit`.

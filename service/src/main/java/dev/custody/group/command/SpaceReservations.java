@@ -7,6 +7,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
  * The space that a shard has set aside for the survivors' deltas of resyncs, whichever nodes lead them. A member records a
  * reservation before it answers, so of two concurrent resyncs at least one sees the other there. A reservation expires
  * unless its primary repeats it.
+ *
+ * <p>Concurrent requests can each fit on a different pair of members. So one that does not fit on all of them is repeated
+ * once all have recorded it, and the last request to be repeated sees the others on every member.
  */
 public final class SpaceReservations {
     private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(20);
@@ -33,7 +37,11 @@ public final class SpaceReservations {
     private record Reservation(long byteCount, long expiryMillis) {}
 
     private record Query(
-            UUID groupId, long neededBytes, int memberCount, Map<String, Long> answers, LongConsumer callback) {}
+            UUID groupId, List<NodeId> members, long byteCount, long neededBytes, boolean isRepetition, Map<String, Long> answers, LongConsumer callback) {
+        Query createRepetition() {
+            return new Query(groupId, members, byteCount, neededBytes, true, new HashMap<>(), callback);
+        }
+    }
 
     private final EventLoop loop;
     private final Network network;
@@ -71,15 +79,11 @@ public final class SpaceReservations {
     }
 
     /**
-     * Like {@link #reserveSpace}, and passes on the space that enough members had beside other groups' reservations. It waits
-     * for no further answer once that reaches {@code neededBytes}. {@code callback} can run inside this call.
+     * Like {@link #reserveSpace}, and passes on the space that enough members had beside other groups' reservations. The
+     * request fits where that reaches {@code neededBytes}. {@code callback} can run inside this call.
      */
     void requestSpace(UUID groupId, List<NodeId> members, long byteCount, long neededBytes, LongConsumer callback) {
-        long queryId = ++lastQueryId;
-        queries.put(queryId, new Query(groupId, neededBytes, members.size(), new HashMap<>(), callback));
-        loop.schedule(ANSWER_TIMEOUT, () -> finishQuery(queryId, Long.MAX_VALUE));
-        sendToOtherMembers(members, new SpaceReservation(groupId, byteCount, queryId));
-        handleAnswer(network.getLocalNode().name(), new SpaceAnswer(queryId, recordReservation(groupId, byteCount)));
+        startQuery(new Query(groupId, members, byteCount, neededBytes, false, new HashMap<>(), callback));
     }
 
     boolean hasPendingQuery(UUID groupId) {
@@ -104,24 +108,39 @@ public final class SpaceReservations {
             return;
         }
         query.answers().put(senderNode, answer.unreservedBytes());
-        if (query.answers().size() >= query.memberCount()
-                || findCommonBytes(query, Long.MIN_VALUE) >= query.neededBytes()) {
-            finishQuery(answer.queryId(), Long.MIN_VALUE);
+        if (query.answers().size() < query.members().size()) {
+            return;
+        }
+        if (!query.isRepetition()
+                && findCommonBytes(query) >= query.neededBytes()
+                && Collections.min(query.answers().values()) < query.neededBytes()) {
+            queries.remove(answer.queryId());
+            startQuery(query.createRepetition());
+        } else {
+            finishQuery(answer.queryId());
         }
     }
 
-    private void finishQuery(long queryId, long silentMemberBytes) {
+    private void startQuery(Query query) {
+        long queryId = ++lastQueryId;
+        queries.put(queryId, query);
+        loop.schedule(ANSWER_TIMEOUT, () -> finishQuery(queryId));
+        sendToOtherMembers(query.members(), new SpaceReservation(query.groupId(), query.byteCount(), queryId));
+        handleAnswer(network.getLocalNode().name(), new SpaceAnswer(queryId, recordReservation(query.groupId(), query.byteCount())));
+    }
+
+    private void finishQuery(long queryId) {
         Query query = queries.remove(queryId);
         if (query != null) {
-            query.callback().accept(findCommonBytes(query, silentMemberBytes));
+            query.callback().accept(findCommonBytes(query));
         }
     }
 
     /** Returns the most space that {@link #REQUIRED_MEMBER_COUNT} members each have. */
-    private static long findCommonBytes(Query query, long silentMemberBytes) {
-        Stream<Long> silentMembers = Stream.generate(() -> silentMemberBytes);
+    private static long findCommonBytes(Query query) {
+        Stream<Long> silentMembers = Stream.generate(() -> Long.MAX_VALUE);
         return Stream.concat(query.answers().values().stream(), silentMembers)
-                .limit(query.memberCount())
+                .limit(query.members().size())
                 .sorted(Comparator.reverseOrder())
                 .limit(REQUIRED_MEMBER_COUNT)
                 .min(Comparator.naturalOrder())

@@ -20,37 +20,47 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Three nodes each start one resync at the same time, and each has space for two. */
+/** Three nodes each start one resync, and each has space for two. */
 class SpaceReservationsTest {
     private static final long DELTA_BYTES = 8 << 20;
     private static final List<NodeId> MEMBERS = List.of(new NodeId("n0", 1), new NodeId("n1", 1), new NodeId("n2", 1));
 
     private final Scheduler scheduler = new Scheduler(1);
     private final NetworkFabric fabric = new NetworkFabric(scheduler);
+    private final List<NodeId> fullMembers = new ArrayList<>();
 
     @Test
     void acceptsTwoRequestsThatArriveInOneOrder() {
-        assertThat(countAcceptedRequests((senderIndex, _) -> senderIndex)).isEqualTo(2);
+        assertThat(countAcceptedRequests(Duration.ofMillis(100), (_, _) -> 0)).isEqualTo(2);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each request fits on another pair of members, although no pair has space for all",
-            withExceptions = AssertionError.class)
+    void acceptsOneOrTwoRequestsThatOverlap() {
+        assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, _) -> senderIndex)).isBetween(1L, 2L);
+    }
+
+    @Test
+    void acceptsRequestsThatFitOnlyOnTwoMembers() {
+        fullMembers.add(MEMBERS.getFirst());
+
+        assertThat(countAcceptedRequests(Duration.ofMillis(100), (_, _) -> 0)).isEqualTo(2);
+    }
+
+    @Test
     void acceptsAtMostTwoRequestsThatArriveInCyclicOrder() {
-        assertThat(countAcceptedRequests((senderIndex, receiverIndex) -> Math.floorMod(senderIndex - receiverIndex, 3)))
+        assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, receiverIndex) -> Math.floorMod(senderIndex - receiverIndex, 3)))
                 .isLessThanOrEqualTo(2);
     }
 
     /** {@code computeRank} gives the order in which a receiver handles a sender's request. */
-    private long countAcceptedRequests(IntBinaryOperator computeRank) {
+    private long countAcceptedRequests(Duration startInterval, IntBinaryOperator computeRank) {
         List<SpaceReservations> nodes =
                 MEMBERS.stream().map(member -> startNode(member, computeRank)).toList();
         List<Long> grants = new ArrayList<>();
         for (int index = 0; index < nodes.size(); index++) {
             nodes.get(index).requestSpace(new UUID(0, index), MEMBERS, DELTA_BYTES, DELTA_BYTES, grants::add);
+            scheduler.runFor(startInterval);
         }
         scheduler.runUntil("all requests are answered", () -> grants.size() == nodes.size(), Duration.ofSeconds(10));
         return grants.stream().filter(byteCount -> byteCount >= DELTA_BYTES).count();
@@ -59,7 +69,7 @@ class SpaceReservationsTest {
     private SpaceReservations startNode(NodeId member, IntBinaryOperator computeRank) {
         var loop = new SimulatedEventLoop(scheduler);
         var volume = new InMemoryVolume();
-        volume.setMaxFreeBytes(StorageOptions.SMALL.reservedBytes() + 2 * DELTA_BYTES);
+        volume.setMaxFreeBytes(StorageOptions.SMALL.reservedBytes() + (fullMembers.contains(member) ? 0 : 2 * DELTA_BYTES));
         Network network = fabric.attachNode(
                 member, loop, MEMBERS.stream().map(NodeId::name).toList());
         var reservations = new SpaceReservations(
