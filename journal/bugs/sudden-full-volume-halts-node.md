@@ -10,8 +10,12 @@ halted. Without inodes the volume still showed free space, so the next new file 
 
 **Rejected.** Retrying only `ENOSPC`: the JDK gives its error as localized text. Converting all inodes into bytes would shrink a volume that was formatted for large files.
 
-**Limit.** A sync, or a write of the embedded ZooKeeper, that meets `ENOSPC` in those 100 ms still halts the node once. Nothing is lost.
-A failed sync must halt it. `IoErrorIT.keepsRunningAfterEnospcInZooKeeperLog` is expected to fail.
+**ZooKeeper.** Its log and its snapshots still halted the node in those 100 ms. It pads its log with a hole, so each new page needed space. `DurableSnapLog` now
+allocates the padded file before each commit, and retries that and a snapshot in the same way. Retrying the log's own write was rejected: after a partial write, its
+buffer would repeat bytes and corrupt the log. An earlier test failed one `write` whatever was allocated, which only such a retry could pass; `FullVolumeSnapLogTest`
+replaces it with a full tmpfs.
+
+**Limit.** A failed sync must halt the node, because Linux drops the pages. A copy-on-write file system can refuse a write to allocated space, which halts it once too.
 
 **Cost.** A disk that fails its writes halts its node 5 s later. Each data directory has 256 more files.
 

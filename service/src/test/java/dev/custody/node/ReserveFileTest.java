@@ -2,15 +2,16 @@ package dev.custody.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.custody.storage.file.FileVolume;
+import dev.custody.storage.file.Tmpfs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,13 +27,13 @@ class ReserveFileTest {
     @TempDir
     Path directory;
 
+    private Tmpfs tmpfs;
     private FileVolume volume;
     private ReserveFile reserve;
 
     @BeforeEach
     void mountVolume() throws Exception {
-        String options = "size=%d,nr_inodes=%d".formatted(VOLUME_BYTES, INODE_COUNT);
-        assumeTrue(runProgram("mount", "-t", "tmpfs", "-o", options, "tmpfs", directory.toString()) == 0);
+        tmpfs = Tmpfs.mountVolume(directory, VOLUME_BYTES, INODE_COUNT);
         volume = new FileVolume(directory.resolve("shard"));
         volume.createFile("log");
         reserve = new ReserveFile(directory);
@@ -43,13 +44,13 @@ class ReserveFileTest {
     void unmountVolume() throws Exception {
         if (volume != null) {
             volume.close();
-            assertThat(runProgram("umount", "--lazy", directory.toString())).isZero();
+            tmpfs.unmountVolume();
         }
     }
 
     @Test
     void writeWaitsForReleaseOfReserve() throws Exception {
-        exhaustSpace();
+        tmpfs.exhaustSpace();
 
         runBeforeRelease(() -> volume.write("log", 0, ByteBuffer.allocate(PAGE_BYTES)));
 
@@ -58,7 +59,7 @@ class ReserveFileTest {
 
     @Test
     void uncachedWriteWaitsForReleaseOfReserve() throws Exception {
-        exhaustSpace();
+        tmpfs.exhaustSpace();
 
         runBeforeRelease(() -> volume.writeDurably("log", 0, List.of(ByteBuffer.allocate(PAGE_BYTES))));
 
@@ -67,7 +68,7 @@ class ReserveFileTest {
 
     @Test
     void writeFailsIfNoSpaceIsReleased() {
-        exhaustSpace();
+        tmpfs.exhaustSpace();
 
         assertThatThrownBy(() -> volume.write("log", 0, ByteBuffer.allocate(PAGE_BYTES)))
                 .isInstanceOf(UncheckedIOException.class);
@@ -90,26 +91,10 @@ class ReserveFileTest {
         assertThat(volume.countFreeInodes()).isGreaterThan(200);
     }
 
-    private void exhaustSpace() {
-        assertThatThrownBy(() -> Files.write(directory.resolve("filler"), new byte[VOLUME_BYTES]))
-                .isInstanceOf(IOException.class);
-    }
-
     /** Releases the reserve once {@code change} has ended, or is waiting for a retry. */
     private void runBeforeRelease(Runnable change) throws Exception {
-        FutureTask<Void> result = new FutureTask<>(change, null);
-        Thread thread = Thread.ofPlatform().start(result);
-        while (!result.isDone() && thread.getState() != Thread.State.TIMED_WAITING) {
-            Thread.sleep(1);
-        }
+        FutureTask<Object> result = Tmpfs.startChange(Executors.callable(change));
         reserve.updateAllocation();
         result.get();
-    }
-
-    private static int runProgram(String... command) throws Exception {
-        return new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start()
-                .waitFor();
     }
 }

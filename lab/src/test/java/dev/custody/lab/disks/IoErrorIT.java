@@ -24,7 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a region's nodes with a preloaded library that makes chosen system calls fail. */
 class IoErrorIT {
@@ -79,22 +78,6 @@ class IoErrorIT {
 
         failSyncDuringWrites(group, group.getPrimary());
         failSyncDuringWrites(group, group.getFollower());
-    }
-
-    /** Only one write fails, as when the node then releases its reserve. */
-    @Test
-    @ExpectedToFail(value = "ZooKeeper does not retry a write of its log", withExceptions = AssertionError.class)
-    void keepsRunningAfterEnospcInZooKeeperLog() throws Exception {
-        List<LocalNode> nodes = cluster.getLocalCluster().listNodes(NORTH);
-        Path trigger = Files.createFile(getTriggerDirectory(nodes.getFirst()).resolve("fill-zookeeper-log"));
-
-        // The end of another node's session is a transaction.
-        processes.get(nodes.getLast().name()).destroyForcibly();
-        awaitCondition("a write of the log fails").until(() -> Files.notExists(trigger));
-
-        assertThat(processes.get(nodes.getFirst().name()).waitFor(Operator.TIMEOUT))
-                .as("the node halts")
-                .isFalse();
     }
 
     private void failSyncDuringWrites(TestGroup group, LocalNode node) throws Exception {

@@ -51,19 +51,3 @@ ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t posi
     }
     return syscall(SYS_pwrite64, descriptor, buffer, length, position);
 }
-
-/* One write of ZooKeeper's transaction log finds the volume full. */
-ssize_t write(int descriptor, const void *buffer, size_t length) {
-    char trigger[PATH_MAX], link[64], path[PATH_MAX];
-    snprintf(trigger, sizeof trigger, "%s/fill-zookeeper-log", getenv("IO_ERROR_DIRECTORY"));
-    if (access(trigger, F_OK) == 0) {
-        snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-        ssize_t path_length = readlink(link, path, sizeof path);
-        const char *name = "/version-2/log.";
-        if (path_length > 0 && memmem(path, path_length, name, strlen(name)) && unlink(trigger) == 0) {
-            errno = ENOSPC;
-            return -1;
-        }
-    }
-    return syscall(SYS_write, descriptor, buffer, length);
-}

@@ -1,13 +1,18 @@
 package dev.custody.control.ensemble;
 
+import dev.custody.storage.file.Allocation;
+import dev.custody.storage.file.FileVolume;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
 /**
@@ -16,10 +21,12 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  */
 class DurableSnapLog extends FileTxnSnapLog {
     private final Consumer<Throwable> fatalHandler;
+    private final FileVolume logVolume;
 
     DurableSnapLog(Path directory, Consumer<Throwable> fatalHandler) throws IOException {
         super(directory.toFile(), directory.toFile());
         this.fatalHandler = fatalHandler;
+        logVolume = new FileVolume(getDataLogDir().toPath());
         syncDirectory(directory);
         syncDirectory(directory.resolve(".."));
     }
@@ -27,7 +34,7 @@ class DurableSnapLog extends FileTxnSnapLog {
     @Override
     public File save(DataTree dataTree, ConcurrentHashMap<Long, Integer> sessionsWithTimeouts, boolean syncSnap)
             throws IOException {
-        File snapshot = super.save(dataTree, sessionsWithTimeouts, true);
+        File snapshot = Allocation.retryAllocation(() -> super.save(dataTree, sessionsWithTimeouts, true));
         syncDirectory(getSnapDir().toPath());
         return snapshot;
     }
@@ -36,6 +43,7 @@ class DurableSnapLog extends FileTxnSnapLog {
     @Override
     public void commit() throws IOException {
         try {
+            allocateNewestLog();
             super.commit();
             // Any append may have started a new log file.
             syncDirectory(getDataLogDir().toPath());
@@ -44,6 +52,18 @@ class DurableSnapLog extends FileTxnSnapLog {
         } catch (IOException failure) {
             fatalHandler.accept(new IOException("cannot sync the ZooKeeper log in " + getDataLogDir(), failure));
             throw failure;
+        }
+    }
+
+    /** ZooKeeper pads its log with a hole. Its buffered write cannot be retried, because a part may have been written. */
+    private void allocateNewestLog() throws IOException {
+        try {
+            for (File log : FileTxnLog.getLogFiles(getDataLogDir().listFiles(), Long.MAX_VALUE)) {
+                logVolume.allocateFile(log.getName());
+                logVolume.releaseFiles(List.of(log.getName()));
+            }
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.custody.storage.file;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.storage.file.Allocation.retryAllocation;
 
 import dev.custody.config.Directories;
 import dev.custody.model.BlockBuffer;
@@ -13,16 +14,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** A {@link Volume} on a directory of a Linux file system. */
@@ -40,9 +38,6 @@ public final class FileVolume implements Volume, AutoCloseable {
     private static final int BYTES_PER_INODE = 64 << 10;
     /** These count as no space, because a log creates its next segment without asking for any. */
     private static final int UNCOUNTED_INODE_COUNT = 32;
-
-    private static final int MAX_ALLOCATION_ATTEMPT_COUNT = 100;
-    private static final Duration ALLOCATION_RETRY_DELAY = Duration.ofMillis(50);
 
     private final Path directory;
     private final FileStore fileStore;
@@ -205,6 +200,11 @@ public final class FileVolume implements Volume, AutoCloseable {
         accessFile("allocate space for", name, file -> LinuxFileCalls.allocateSpace(file.descriptor(), length));
     }
 
+    /** Like {@link #allocateSpace} for the whole file, and retried like a write. */
+    public void allocateFile(String name) {
+        accessFile("allocate space for", name, file -> retryAllocation(() -> LinuxFileCalls.allocateSpace(file.descriptor(), Math.max(1, getFileSize(name)))));
+    }
+
     @Override
     public long findData(String name, long position) {
         return accessFile("seek in", name, file -> LinuxFileCalls.findData(file.descriptor(), position));
@@ -275,25 +275,6 @@ public final class FileVolume implements Volume, AutoCloseable {
         }
     }
 
-    /**
-     * Outlasts a volume that another program has just filled, until the node has released its reserve. The JDK hides the error
-     * number, so other errors are retried too. That is safe for these calls, but not for a sync.
-     */
-    private static <T> T retryAllocation(Allocation<T> allocation) throws IOException {
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                return allocation.run();
-            } catch (NoSuchFileException | FileAlreadyExistsException | ClosedChannelException exception) {
-                throw exception;
-            } catch (IOException exception) {
-                if (attemptCount == MAX_ALLOCATION_ATTEMPT_COUNT) {
-                    throw exception;
-                }
-                LockSupport.parkNanos(ALLOCATION_RETRY_DELAY.toNanos());
-            }
-        }
-    }
-
     private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
         return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
     }
@@ -329,10 +310,6 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     private interface Action<A, T> {
         T run(A argument) throws IOException;
-    }
-
-    private interface Allocation<T> {
-        T run() throws IOException;
     }
 
     private interface FileProcedure {
