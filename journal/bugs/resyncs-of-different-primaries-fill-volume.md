@@ -16,10 +16,12 @@ expects, and a reservation that is not renewed ends after 20 s.
 `standby_full`. A reservation now includes indexes, and an eighth more, up to 128 MiB, for the log and rewrites (`reservesOverheadOfEarlierResync`).
 
 **A third round.** The same tester saw by reading that three requests which reach three members in cyclic order each fit on another pair, so all were accepted.
-The primary now waits for every member, as its commit does anyway, and repeats a request that fits on only two. The last request to be repeated sees the others on
+Unless two members are at most half reserved, the primary now waits for every member, and repeats a request that fits on only two. The last request to be repeated sees the others on
 all members (`SpaceReservationsTest`). Always judging the same two members was rejected: it refuses resyncs for good when one of those is the full one.
+Always waiting for every member was tried, and delayed stand-downs beside a slow node (`SlowNodeResyncTest`). A member that a request reaches later than
+another request's two round trips, or after 1 s, is still judged without it.
 
-**Cost.** One round trip inside the region per stand-down that has data left to receive, or up to 1 s if a follower is slow or silent. Of simultaneous resyncs that do not all
+**Cost.** One round trip inside the region per stand-down that has data left to receive, or up to 1 s if space is short and a follower is slow. Of simultaneous resyncs that do not all
 fit, more can be refused than necessary; a repeated command then accepts them.
 
 **Tests.** `BranchSpaceTest.refusesSecondResyncThatOtherNodeLeads` and `acceptsOnlyTheSimultaneousResyncsThatFit`.

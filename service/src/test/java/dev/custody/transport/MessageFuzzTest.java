@@ -132,7 +132,7 @@ final class MessageFuzzTest {
                         new RelayMessage.RouteProbe(RawPeer.ID, "a", true),
                         new GroupMessage.LinkAnswer(true, List.of("south-1")),
                         new GroupMessage.SpaceReservation(id, 1, 1),
-                        new GroupMessage.SpaceAnswer(1, -1),
+                        new GroupMessage.SpaceAnswer(1, -1, false),
                         new GroupMessage.ClientsQuery(1, "g"),
                         new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
                         new GroupMessage.Call(

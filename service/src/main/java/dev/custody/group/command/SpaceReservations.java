@@ -7,7 +7,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * unless its primary repeats it.
  *
  * <p>Concurrent requests can each fit on a different pair of members. So one that does not fit on all of them is repeated
- * once all have recorded it, and the last request to be repeated sees the others on every member.
+ * once all have recorded it, and the last request to be repeated sees the others on every member. A request waits
+ * for no slow member if two are at most half reserved: each such request counts on one of any two members, so all of them fit.
  */
 public final class SpaceReservations {
     private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(20);
@@ -37,7 +38,7 @@ public final class SpaceReservations {
     private record Reservation(long byteCount, long expiryMillis) {}
 
     private record Query(
-            UUID groupId, List<NodeId> members, long byteCount, long neededBytes, boolean isRepetition, Map<String, Long> answers, LongConsumer callback) {
+            UUID groupId, List<NodeId> members, long byteCount, long neededBytes, boolean isRepetition, Map<String, SpaceAnswer> answers, LongConsumer callback) {
         Query createRepetition() {
             return new Query(groupId, members, byteCount, neededBytes, true, new HashMap<>(), callback);
         }
@@ -96,9 +97,9 @@ public final class SpaceReservations {
     }
 
     public void handleReservation(String senderNode, SpaceReservation request) {
-        long unreservedBytes = recordReservation(request.groupId(), request.byteCount());
+        recordReservation(request.groupId(), request.byteCount());
         if (request.queryId() != 0) {
-            network.send(senderNode, new SpaceAnswer(request.queryId(), unreservedBytes));
+            network.send(senderNode, createAnswer(request));
         }
     }
 
@@ -107,13 +108,15 @@ public final class SpaceReservations {
         if (query == null) {
             return;
         }
-        query.answers().put(senderNode, answer.unreservedBytes());
-        if (query.answers().size() < query.members().size()) {
+        query.answers().put(senderNode, answer);
+        Collection<SpaceAnswer> answers = query.answers().values();
+        boolean isAmple = answers.stream().filter(SpaceAnswer::isAmple).count() >= REQUIRED_MEMBER_COUNT;
+        if (!isAmple && answers.size() < query.members().size()) {
             return;
         }
-        if (!query.isRepetition()
+        if (!isAmple && !query.isRepetition()
                 && findCommonBytes(query) >= query.neededBytes()
-                && Collections.min(query.answers().values()) < query.neededBytes()) {
+                && answers.stream().anyMatch(other -> other.unreservedBytes() < query.neededBytes())) {
             queries.remove(answer.queryId());
             startQuery(query.createRepetition());
         } else {
@@ -125,8 +128,17 @@ public final class SpaceReservations {
         long queryId = ++lastQueryId;
         queries.put(queryId, query);
         loop.schedule(ANSWER_TIMEOUT, () -> finishQuery(queryId));
-        sendToOtherMembers(query.members(), new SpaceReservation(query.groupId(), query.byteCount(), queryId));
-        handleAnswer(network.getLocalNode().name(), new SpaceAnswer(queryId, recordReservation(query.groupId(), query.byteCount())));
+        var request = new SpaceReservation(query.groupId(), query.byteCount(), queryId);
+        sendToOtherMembers(query.members(), request);
+        recordReservation(query.groupId(), query.byteCount());
+        handleAnswer(network.getLocalNode().name(), createAnswer(request));
+    }
+
+    /** {@code request} has been recorded. The unreserved space can be negative. */
+    private SpaceAnswer createAnswer(SpaceReservation request) {
+        long availableBytes = store.getAvailableBytes();
+        long totalBytes = getTotalBytes();
+        return new SpaceAnswer(request.queryId(), availableBytes - (totalBytes - request.byteCount()), totalBytes <= availableBytes / 2);
     }
 
     private void finishQuery(long queryId) {
@@ -139,7 +151,7 @@ public final class SpaceReservations {
     /** Returns the most space that {@link #REQUIRED_MEMBER_COUNT} members each have. */
     private static long findCommonBytes(Query query) {
         Stream<Long> silentMembers = Stream.generate(() -> Long.MAX_VALUE);
-        return Stream.concat(query.answers().values().stream(), silentMembers)
+        return Stream.concat(query.answers().values().stream().map(SpaceAnswer::unreservedBytes), silentMembers)
                 .limit(query.members().size())
                 .sorted(Comparator.reverseOrder())
                 .limit(REQUIRED_MEMBER_COUNT)
@@ -153,14 +165,12 @@ public final class SpaceReservations {
                 .forEach(member -> network.send(member.name(), request));
     }
 
-    /** Returns the available space less the reservations of other groups, which can be negative. */
-    private long recordReservation(UUID groupId, long byteCount) {
+    private void recordReservation(UUID groupId, long byteCount) {
         Reservation previous = byteCount == 0
                 ? reservationsByGroup.remove(groupId)
                 : reservationsByGroup.put(
                         groupId, new Reservation(byteCount, loop.getMonotonicMillis() + EXPIRY_INTERVAL.toMillis()));
-        long totalBytes = nodeTotalBytes.addAndGet(byteCount - (previous == null ? 0 : previous.byteCount()));
-        return store.getAvailableBytes() - (totalBytes - byteCount);
+        nodeTotalBytes.addAndGet(byteCount - (previous == null ? 0 : previous.byteCount()));
     }
 
     private void removeExpiredReservations() {
