@@ -1,11 +1,20 @@
-# No replica can be rebuilt while every remaining one has a damaged index (open)
+# No replica could be rebuilt while every remaining one had a damaged index
 
-**Found by** reading the journal (row S17). It takes damage on two disks at once, which is outside the failure model. No read is wrong.
+**Found by** reading the journal (row S17). It takes damage on two disks at once, or on the last one. No read was wrong.
 
-**Cause.** An image is the merged content of each layer, and a damaged index hides which addresses its run holds.
+**Cause.** An image is the merged content of each layer, and a damaged index hides which addresses its run holds. The group never regained its copies.
 
-**Rejected.** Lost-block markers for the index's range would make the new replica count as intact. The others would then be rebuilt from it, although each may still
-hold what the source cannot read. The range can also span terabytes. A run that stands for the unreadable range is safe, but could never be folded, and blocks
-every later fold of the new replica. The right fix reads the range from another replica, as a block repair does, and needs a repair protocol for extents.
+**Fix.** The image names the unreadable ranges. The copy stores each as a segment whose index fails its checksum, so it fails the same reads with no new file
+format, and is installed as damaged, so nothing is rebuilt from it. Such an image must not displace a copy that may hold the range:
 
-**Test.** `RepairTest.wipedReplicaIsRebuiltAlthoughEveryIndexIsDamaged` is expected to fail.
+- It goes only to an empty replica, and only if every in-sync member is known to be damaged or empty. The first design lacked the second condition, and would have
+  gone on without an intact member that was merely down.
+- While the primary is damaged, a move does not remove the old member.
+
+**Rejected.** Lost-block markers for the range would make the copy count as intact, and the range can span terabytes. Reading the range from a replica whose damage is
+elsewhere needs a repair protocol for extents.
+
+**Cost.** The copy is no better than its source: its folds stop at the damage too. A damaged fence page makes the rest of its run unreadable in the copy.
+A move or a drain of such a group waits, as it did before.
+
+**Tests.** `UnreadableRangesTest`, and four cases of `RepairTest` from `wipedReplicaIsRebuiltAlthoughEveryIndexIsDamaged` on.

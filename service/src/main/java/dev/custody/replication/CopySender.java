@@ -24,6 +24,7 @@ final class CopySender {
     private final Primary primary;
     private final NodeId followerNode;
     private final CopyOffer offer;
+    private final boolean skipsDamage;
     private final Queue<CopyChunk> unconfirmedChunks = new ArrayDeque<>();
     private PermitQueue.@Nullable Permit permit;
     private @Nullable ReplicaExport export;
@@ -34,7 +35,9 @@ final class CopySender {
     private boolean failed;
     private long lastSendTick;
 
-    CopySender(ReplicationContext context, Primary primary, NodeId followerNode, CopyOffer offer) {
+    /** For {@code skipsDamage}, see {@link ReplicaExport#skipDamagedIndexes}. */
+    CopySender(ReplicationContext context, Primary primary, NodeId followerNode, CopyOffer offer, boolean skipsDamage) {
+        this.skipsDamage = skipsDamage;
         this.context = context;
         this.primary = primary;
         this.followerNode = followerNode;
@@ -96,6 +99,9 @@ final class CopySender {
 
     private void startExport() {
         export = primary.startExport();
+        if (skipsDamage) {
+            export.skipDamagedIndexes();
+        }
         fillWindow();
     }
 

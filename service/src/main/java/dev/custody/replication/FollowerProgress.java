@@ -38,6 +38,7 @@ final class FollowerProgress {
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
+    private boolean rejectedFirstEntry;
     private long nextDiscardTick = NOT_WAITING;
 
     FollowerProgress(ReplicationContext context, Primary primary, NodeId node) {
@@ -76,6 +77,11 @@ final class FollowerProgress {
 
     boolean isDamaged() {
         return damaged;
+    }
+
+    /** Returns whether the follower waits for an image, and has applied no entry that the image would replace. */
+    boolean isEmpty() {
+        return beyondLogRepair && rejectedFirstEntry;
     }
 
     /** A damaged follower is still better than none while the primary's own copy is damaged too. */
@@ -205,6 +211,7 @@ final class FollowerProgress {
             previousIndex--;
         }
         damaged = rejection.damaged();
+        rejectedFirstEntry = rejection.hintIndex() == 0;
         beyondLogRepair = rejection.diverged() || previousIndex < log.getFirstIndex() - 1;
         if (beyondLogRepair) {
             close();
@@ -227,7 +234,9 @@ final class FollowerProgress {
                 primary.getTerm(),
                 sessionId,
                 primary.getCopy().getStore().estimateCopyBytes());
-        copySender = new CopySender(context, primary, node, offer);
+        // An outdated copy, or an absent member, may hold the range that the primary cannot read.
+        boolean skipsDamage = isEmpty() && primary.getFollowers().isEveryMemberDamaged();
+        copySender = new CopySender(context, primary, node, offer, skipsDamage);
     }
 
     private long computeRequiredBytes(boolean includesCopy) {

@@ -59,6 +59,14 @@ final class FollowerSet {
         return !listSuccessors().isEmpty();
     }
 
+    /** Returns whether every in-sync member, this one included, is known to have a damaged or an empty copy. */
+    boolean isEveryMemberDamaged() {
+        List<NodeId> members = new ArrayList<>(listFollowers(follower -> follower.isDamaged() || follower.isEmpty()));
+        members.add(context.localNode());
+        return primary.getCopy().isDamaged()
+                && Placements.listNames(members).containsAll(Placements.listNames(replica.getPlacement().inSync()));
+    }
+
     /** Returns the highest index that is durable on every follower that commits wait for. */
     long findReplicatedIndex() {
         long index = findRequiredMinimum(FollowerProgress::getMatchIndex);
@@ -315,7 +323,8 @@ final class FollowerSet {
         if (!shortage.isFull(context.localNode()) && !primary.getCopy().isDamaged()) {
             removeIfEnoughRemain(members, shortage::isFull);
         }
-        if (Placements.coversReplicas(placement, members)) {
+        // A member that leaves deletes its copy, which may hold what the image of a damaged primary lacks.
+        if (Placements.coversReplicas(placement, members) && !primary.getCopy().isDamaged()) {
             members.removeIf(member ->
                     !member.equals(context.localNode()) && !placement.replicas().contains(member.name()));
         }

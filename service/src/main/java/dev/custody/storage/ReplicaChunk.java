@@ -2,6 +2,8 @@ package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Wire;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import java.util.List;
 
 /**
  * Consecutive blocks of one layer in a replica's copy.
@@ -10,6 +12,7 @@ import dev.custody.model.Wire;
  * @param machineStatePart the next bytes of the state machine's state, which may be too large for one message
  * @param hasLostBlocks whether some blocks are known to fail their checksums
  * @param last whether this chunk completes the copy; every export has such a chunk
+ * @param unreadableRanges in address order, the ranges for which a damaged index hides the layer's writes
  */
 public record ReplicaChunk(
         @Wire(1) long sequenceNumber,
@@ -17,4 +20,5 @@ public record ReplicaChunk(
         @Wire(3) long layerId,
         @Wire(4) BlockBatch blocks,
         @Wire(5) boolean hasLostBlocks,
-        @Wire(6) boolean last) {}
+        @Wire(6) boolean last,
+ @Wire(7) List<DamagedBlocks> unreadableRanges) {}

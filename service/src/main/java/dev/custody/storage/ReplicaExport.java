@@ -13,6 +13,9 @@ public interface ReplicaExport {
     /** Lets damaged blocks at these addresses pass with their recorded checksums, so that they stay detectable. */
     void setLostAddresses(LongPredicate isLostAddress);
 
+    /** Lets the range of a damaged index pass as {@link ReplicaChunk#unreadableRanges}. Called before the first request. */
+    void skipDamagedIndexes();
+
     /**
      * Reads, in the background, the chunk after those requested so far, with at most {@code maxBlockCount} data blocks.
      * Callbacks run in order, never inside this call. None follows the last chunk, damage or {@link #close}.

@@ -16,6 +16,9 @@ public interface ReplicaImport {
      */
     GroupStore install(byte[] replicaState);
 
+    /** Returns whether a chunk had {@link ReplicaChunk#unreadableRanges}. Reads of them fail in the copy too. */
+    boolean hasUnreadableRanges();
+
     /** Discards the copy and drops pending callbacks. It does nothing after {@link #install} or a previous call. */
     void abort();
 }

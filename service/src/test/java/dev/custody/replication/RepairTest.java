@@ -12,12 +12,16 @@ import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.FileKind;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest extends GroupFixture {
+    private static final ByteBuffer UNREADABLE = ByteBuffer.allocate(0);
+
     @Test
     void shortAbsenceIsRepairedFromTheLogOfAnotherPrimary() {
         var recorder = new MessageRecorder(region.getFabric());
@@ -63,23 +67,8 @@ class RepairTest extends GroupFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no image can be made of a copy with a damaged index",
-            withExceptions = AssertionError.class)
     void wipedReplicaIsRebuiltAlthoughEveryIndexIsDamaged() {
-        region.commitWrites(groupId, 4);
-        region.getScheduler().runFor(Duration.ofMillis(300));
-        cutPower("n1", "n2", "n3");
-        for (String name : List.of("n1", "n2", "n3")) {
-            InMemoryVolume volume = region.getNode(name).getVolume();
-            List<String> indexNames = volume.listFiles().stream()
-                    .filter(FileKind.INDEX::matchesName)
-                    .toList();
-            if (indexNames.isEmpty()) {
-                throw new IllegalStateException("node=%s has no index file to damage".formatted(name));
-            }
-            indexNames.forEach(fileName -> volume.flipBit(fileName, volume.getFileSize(fileName) - 1));
-        }
+        damageIndexes("n1", "n2", "n3");
         startNodes("n1", "n2", "n3");
         runForSeconds(20);
 
@@ -87,6 +76,57 @@ class RepairTest extends GroupFixture {
         startNodes("n3");
 
         region.waitUntil("n3 is rebuilt", () -> region.isFullyReplicated(groupId));
+        assertEquals(listReadResults("n1"), listReadResults("n3"));
+        assertTrue(listReadResults("n3").contains(UNREADABLE));
+        cutPower("n1");
+        region.commitWrites(groupId, 1);
+    }
+
+    @Test
+    void imageWithUnreadableRangesReplacesNoOtherCopy() {
+        damageIndexes("n1", "n2", "n3");
+        startNodes("n1", "n2", "n3");
+        runForSeconds(20);
+        var recorder = new MessageRecorder(region.getFabric());
+
+        region.getCatalog().setReplicas(groupId, List.of("n4", "n2", "n3"));
+        runForSeconds(120);
+
+        assertEquals(List.of("n4", "n2", "n3", "n1"), listInSyncNames());
+        assertEquals(1, recorder.listMessages(CopyChunk.class).stream().filter(message -> message.chunk().last()).count());
+    }
+
+    @Test
+    void damagedPrimaryWaitsForAbsentMemberInsteadOfCopyingItsDamage() {
+        cutPower("n3");
+        region.commitWrites(groupId, 1);
+        damageIndexes("n1");
+        startNodes("n1", "n2");
+        region.waitUntil("n1 leads", () -> region.listPrimaries(groupId).contains(region.getNode("n1")));
+        cutPower("n2");
+        assertFalse(region.getNode("n1").findStateMachine(groupId).verifyBlocks());
+
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        runForSeconds(60);
+
+        assertEquals(List.of("n1", "n2"), listInSyncNames());
+        startNodes("n2");
+        region.waitForConvergence();
+    }
+
+    @Test
+    void outdatedCopyIsNotReplacedByImageWithUnreadableRanges() {
+        InMemoryVolume outdatedVolume = region.getNode("n3").getVolume().copy();
+        region.commitWrites(groupId, 1);
+        runForSeconds(30);
+        damageIndexes("n1", "n2");
+        region.getNode("n3").replaceVolume(outdatedVolume);
+        startNodes("n1", "n2", "n3");
+
+        runForSeconds(60);
+
+        assertEquals(List.of("n1", "n2"), listInSyncNames());
+        assertFalse(listReadResults("n3").contains(UNREADABLE));
     }
 
     @Test
@@ -178,6 +218,36 @@ class RepairTest extends GroupFixture {
         assertEquals("n2", getPlacement().primary().name());
         assertFalse(recorder.listMessages(CopyChunk.class).isEmpty());
         assertTrue(region.hasConverged(groupId));
+    }
+
+    /** Leaves the group's three nodes without power. */
+    private void damageIndexes(String... nodeNames) {
+        region.waitUntil("a checkpoint has written an index", () -> {
+            region.commitWrites(groupId, 4);
+            region.getScheduler().runFor(Duration.ofMillis(300));
+            return Stream.of(nodeNames).noneMatch(name -> listIndexFiles(name).isEmpty());
+        });
+        cutPower("n1", "n2", "n3");
+        for (String name : nodeNames) {
+            InMemoryVolume volume = region.getNode(name).getVolume();
+            listIndexFiles(name).forEach(fileName -> volume.flipBit(fileName, volume.getFileSize(fileName) - 1));
+        }
+    }
+
+    private List<String> listIndexFiles(String nodeName) {
+        return region.getNode(nodeName).getVolume().listFiles().stream().filter(FileKind.INDEX::matchesName).toList();
+    }
+
+    private List<ByteBuffer> listReadResults(String nodeName) {
+        return IntStream.range(0, 16)
+                .mapToObj(address -> {
+                    try {
+                        return ByteBuffer.wrap(readBlock(nodeName, address));
+                    } catch (CorruptDataException _) {
+                        return UNREADABLE;
+                    }
+                })
+                .toList();
     }
 
     private byte[] readBlock(String nodeName, int address) {

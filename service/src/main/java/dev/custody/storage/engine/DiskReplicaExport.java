@@ -3,6 +3,7 @@ package dev.custody.storage.engine;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.ReadPipeline;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
@@ -42,6 +43,7 @@ final class DiskReplicaExport implements ReplicaExport {
     private final FileRegistry.Hold hold;
     private final ReadPipeline pipeline = new ReadPipeline();
     private LongPredicate isLostAddress = _ -> false;
+    private boolean skipsDamage;
 
     // Only the read that is scanning uses the fields below.
     private final Queue<LayerChanges> remainingLayers = new ArrayDeque<>();
@@ -74,6 +76,11 @@ final class DiskReplicaExport implements ReplicaExport {
     }
 
     @Override
+    public void skipDamagedIndexes() {
+        skipsDamage = true;
+    }
+
+    @Override
     public void requestChunk(
             int maxBlockCount, Consumer<ReplicaChunk> onChunk, Consumer<CorruptDataException> onDamage) {
         pipeline.addRead(slot -> {
@@ -98,7 +105,7 @@ final class DiskReplicaExport implements ReplicaExport {
     private ChunkRead readChunk(int maxBlockCount, ReadPipeline.Slot slot) {
         LayerChanges layer = remainingLayers.element();
         if (scan == null) {
-            scan = new MergeScan(context, layer.sources(), 0, END_ADDRESS);
+            scan = new MergeScan(skipsDamage ? context.withSkippedDamage() : context, layer.sources(), 0, END_ADDRESS);
         }
         MergeScan.Step step = scan.advance(EXTENTS_PER_BLOCK * maxBlockCount, maxBlockCount);
         byte[] statePart = takeMachineStatePart();
@@ -112,11 +119,18 @@ final class DiskReplicaExport implements ReplicaExport {
             context.loop().execute(slot::finishScan);
         }
         BlockReader reader = new BlockReader(context);
-        reader.verifyHoles(step);
+        List<DamagedBlocks> unreadableRanges = List.of();
+        if (skipsDamage) {
+            unreadableRanges = reader.listUnreadableRanges(step).stream()
+                    .map(range -> new DamagedBlocks(layer.layerId(), range.startAddress(), range.endAddress()))
+                    .toList();
+        } else {
+            reader.verifyHoles(step);
+        }
         BlockReader.Result result = reader.readBatch(step);
         boolean hasLostBlocks = !result.damagedBlocks().isEmpty();
         return new ChunkRead(
-                new ReplicaChunk(chunkNumber, statePart, layer.layerId(), result.blocks(), hasLostBlocks, isLast),
+                new ReplicaChunk(chunkNumber, statePart, layer.layerId(), result.blocks(), hasLostBlocks, isLast, unreadableRanges),
                 result.damagedBlocks());
     }
 

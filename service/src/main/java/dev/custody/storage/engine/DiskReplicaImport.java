@@ -1,6 +1,7 @@
 package dev.custody.storage.engine;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaChunk;
@@ -20,6 +21,7 @@ import dev.custody.storage.layer.RunWriter;
 import dev.custody.storage.log.LogImage;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +56,13 @@ final class DiskReplicaImport implements ReplicaImport {
     private long unsyncedBytes;
     private boolean isWriting;
     private boolean isSyncing;
+    private boolean hasUnreadableRanges;
 
     // One background job at a time uses the fields below; the event loop does so only between jobs.
     private final OutputFiles output;
     private final BaseWriter baseWriter;
     private final Map<Long, RunWriter> runWriters = new TreeMap<>();
+    private final Map<Long, RunWriter> unreadableRunWriters = new TreeMap<>();
     private final Map<Long, List<Run>> runs = new TreeMap<>();
 
     DiskReplicaImport(
@@ -85,6 +89,7 @@ final class DiskReplicaImport implements ReplicaImport {
                             .formatted(groupId, chunk.sequenceNumber(), chunk.layerId()));
         }
         nextSequenceNumber++;
+        hasUnreadableRanges |= !chunk.unreadableRanges().isEmpty();
         state = chunk.last() ? State.RECEIVED : State.RECEIVING;
         machineState.writeBytes(chunk.machineStatePart());
         pendingChunks.add(new PendingChunk(chunk, callback));
@@ -103,6 +108,11 @@ final class DiskReplicaImport implements ReplicaImport {
         var log = LogImage.createEmpty(header.appliedIndex(), header.appliedTerm(), replicaState);
         return installer.apply(new GroupImage(
                 groupId, header.appliedIndex(), machineState.toByteArray(), baseWriter.finishBase(), layers, log));
+    }
+
+    @Override
+    public boolean hasUnreadableRanges() {
+        return hasUnreadableRanges;
     }
 
     @Override
@@ -171,15 +181,25 @@ final class DiskReplicaImport implements ReplicaImport {
                 && RewritePlanner.isDense(blocks.getExtentCount(), blocks.getDataBlockCount())) {
             baseWriter.writeBlocks(blocks);
         } else {
-            runWriters
-                    .computeIfAbsent(chunk.layerId(), _ -> new RunWriter(new AppendFile(output, FileKind.RUN)))
-                    .writeBlocks(blocks);
+            openRunWriter(runWriters, chunk.layerId()).writeBlocks(blocks);
+        }
+        for (DamagedBlocks range : chunk.unreadableRanges()) {
+            openRunWriter(unreadableRunWriters, chunk.layerId()).writeUnreadableRange(range.startAddress(), range.endAddress());
         }
         if (chunk.last()) {
-            runWriters.forEach((layerId, writer) -> runs.put(layerId, writer.finishPackedRun()));
+            runWriters.forEach(this::finishRun);
+            unreadableRunWriters.forEach(this::finishRun);
             OutputFiles.syncAll(context.volume(), List.of(output));
         }
         return chunk;
+    }
+
+    private RunWriter openRunWriter(Map<Long, RunWriter> writers, long layerId) {
+        return writers.computeIfAbsent(layerId, _ -> new RunWriter(new AppendFile(output, FileKind.RUN)));
+    }
+
+    private void finishRun(long layerId, RunWriter writer) {
+        runs.computeIfAbsent(layerId, _ -> new ArrayList<>()).addAll(writer.finishPackedRun());
     }
 
     private void completeWrite(ReplicaChunk chunk) {

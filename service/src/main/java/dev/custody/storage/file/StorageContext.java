@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
  *
  * @param mayBlock false for a read that must throw {@link CacheMissException} instead of waiting for the disk
  * @param usesPageCache false for a read that must verify what the disk holds
+ * @param skipsDamage true for a scan that reports the range of a damaged index instead of throwing
  */
 public record StorageContext(
         EventLoop loop,
@@ -18,7 +19,8 @@ public record StorageContext(
         FileRegistry files,
         IndexCache indexCache,
         boolean mayBlock,
-        boolean usesPageCache) {
+        boolean usesPageCache,
+ boolean skipsDamage) {
     private static final long UNCACHED_INDEX_BYTES = 4 << 20;
 
     public static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
@@ -31,17 +33,21 @@ public record StorageContext(
                 new FileRegistry(volume, reads, new GarbageFiles(loop, volume)),
                 new IndexCache(options.computeIndexCacheBytes()),
                 true,
-                true);
+                true, false);
     }
 
     public StorageContext withoutBlocking() {
-        return new StorageContext(loop, volume, options, reads, files, indexCache, false, usesPageCache);
+        return new StorageContext(loop, volume, options, reads, files, indexCache, false, usesPageCache, skipsDamage);
     }
 
     /** Returns a context that bypasses the page cache, and has a small, empty cache of indexes of its own. */
     public StorageContext withoutCaches() {
         return new StorageContext(
-                loop, volume, options, reads, files, new IndexCache(UNCACHED_INDEX_BYTES), true, false);
+                loop, volume, options, reads, files, new IndexCache(UNCACHED_INDEX_BYTES), true, false, skipsDamage);
+    }
+
+    public StorageContext withSkippedDamage() {
+        return new StorageContext(loop, volume, options, reads, files, indexCache, mayBlock, usesPageCache, true);
     }
 
     public void checkMayBlock() {

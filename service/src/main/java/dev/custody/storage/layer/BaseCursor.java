@@ -66,6 +66,11 @@ final class BaseCursor implements BlockSource.Cursor {
         return new Mapping.Hole(address, mappingEnd, dataFileName, position, kind == EntryKind.LOST);
     }
 
+    @Override
+    public long findDamageEnd(long address) {
+        return (address / ENTRIES_PER_PAGE + 1) * ENTRIES_PER_PAGE;
+    }
+
     private void readEntries(String checksumFileName, long address) {
         entriesStartAddress = address;
         isPageFilled = base.getFilledPages(address / Base.PARTITION_BLOCK_COUNT)

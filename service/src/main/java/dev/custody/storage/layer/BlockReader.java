@@ -14,6 +14,7 @@ import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -80,6 +81,20 @@ public final class BlockReader {
 
     public void verifyHoles(MergeScan.Step step) {
         step.holes().forEach(this::verifyHole);
+    }
+
+    /** Lists, in address order, the step's unreadable ranges and the holes that {@link #verifyHoles} would refuse. */
+    public List<Mapping> listUnreadableRanges(MergeScan.Step step) {
+        List<Mapping> ranges = new ArrayList<>(step.unreadable());
+        for (Mapping.Hole hole : step.holes()) {
+            try {
+                verifyHole(hole);
+            } catch (CorruptDataException _) {
+                ranges.add(hole);
+            }
+        }
+        ranges.sort(Comparator.comparingLong(Mapping::startAddress));
+        return ranges;
     }
 
     public static CorruptDataException describeDamage(List<Mapping.Data> damagedBlocks, long layerId) {

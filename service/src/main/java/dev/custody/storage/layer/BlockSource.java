@@ -12,6 +12,11 @@ public sealed interface BlockSource permits Memtable, Run, Base, Reversal {
     interface Cursor {
         /** Returns a mapping that contains {@code address}, which never decreases from one call to the next. */
         Mapping findMapping(long address);
+
+        /** Returns where {@link #findMapping} can continue after it has found damage at {@code address}. */
+        default long findDamageEnd(long address) {
+            return END_ADDRESS;
+        }
     }
 
     /** Opens a cursor for addresses below {@code endAddress}. It does no I/O until it is used. */

@@ -26,6 +26,14 @@ public sealed interface Mapping {
         }
     }
 
+    /** The source's index is damaged, so any of these blocks may have a write. See {@code StorageContext.skipsDamage}. */
+    record Unreadable(long startAddress, long endAddress) implements Mapping {
+        @Override
+        public Unreadable slice(long from, long to) {
+            return new Unreadable(from, to);
+        }
+    }
+
     record Zero(long startAddress, long endAddress) implements Mapping {
         @Override
         public Zero slice(long from, long to) {

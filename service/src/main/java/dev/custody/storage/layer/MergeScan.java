@@ -18,7 +18,8 @@ public final class MergeScan {
             long endAddress,
             List<Extent> extents,
             List<Mapping.Data> data,
-            List<Mapping.Hole> holes) {
+            List<Mapping.Hole> holes,
+ List<Mapping.Unreadable> unreadable) {
         public long countDataBlocks() {
             return data.stream().mapToLong(Mapping::countBlocks).sum();
         }
@@ -77,6 +78,7 @@ public final class MergeScan {
         List<Extent> extents = new ArrayList<>();
         List<Mapping.Data> dataMappings = new ArrayList<>();
         List<Mapping.Hole> holes = new ArrayList<>();
+        List<Mapping.Unreadable> unreadable = new ArrayList<>();
         long remainingBlockCount = maxDataBlockCount;
         long remainingMappingCount = 2L * maxExtentCount + EXTRA_MAPPING_COUNT;
         while (!isFinished() && remainingMappingCount-- > 0) {
@@ -88,7 +90,7 @@ public final class MergeScan {
             if (isData && mapping.countBlocks() > remainingBlockCount) {
                 mapping = mapping.slice(address, address + remainingBlockCount);
             }
-            boolean isListed = isData || !(omitsZeroes || mapping instanceof Mapping.Gap);
+            boolean isListed = isData || !(omitsZeroes || mapping instanceof Mapping.Gap || mapping instanceof Mapping.Unreadable);
             if (isListed && !addExtent(extents, mapping.endAddress(), !isData, maxExtentCount)) {
                 break;
             }
@@ -97,10 +99,14 @@ public final class MergeScan {
                 remainingBlockCount -= data.countBlocks();
             } else if (mapping instanceof Mapping.Hole hole) {
                 holes.add(hole);
+            } else if (mapping instanceof Mapping.Unreadable) {
+                boolean isAdjacent = !unreadable.isEmpty() && unreadable.getLast().endAddress() == address;
+                long rangeStartAddress = isAdjacent ? unreadable.removeLast().startAddress() : address;
+                unreadable.add(new Mapping.Unreadable(rangeStartAddress, mapping.endAddress()));
             }
             address = mapping.endAddress();
         }
-        return new Step(startAddress, address, extents, dataMappings, holes);
+        return new Step(startAddress, address, extents, dataMappings, holes, unreadable);
     }
 
     private Mapping findNextMapping() {

@@ -2,6 +2,7 @@ package dev.custody.storage.layer;
 
 import static dev.custody.model.Blocks.END_ADDRESS;
 
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.StorageContext;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,7 @@ final class MergedCursor implements BlockSource.Cursor {
 
     private final BlockSource.Cursor[] cursors;
     private final Mapping[] currentMappings;
+    private final boolean skipsDamage;
 
     /** {@code sources} are ordered oldest first. */
     MergedCursor(StorageContext context, List<? extends BlockSource> sources, long endAddress) {
@@ -19,6 +21,7 @@ final class MergedCursor implements BlockSource.Cursor {
         Arrays.setAll(cursors, index -> sources.get(index).openCursor(context, endAddress));
         currentMappings = new Mapping[cursors.length];
         Arrays.fill(currentMappings, NO_MAPPING);
+        skipsDamage = context.skipsDamage();
     }
 
     /** Returns the mapping that starts at {@code address} and ends before any newer source takes over. */
@@ -27,7 +30,7 @@ final class MergedCursor implements BlockSource.Cursor {
         long limit = END_ADDRESS;
         for (int sourceIndex = cursors.length - 1; sourceIndex >= 0; sourceIndex--) {
             if (currentMappings[sourceIndex].endAddress() <= address) {
-                currentMappings[sourceIndex] = cursors[sourceIndex].findMapping(address);
+                currentMappings[sourceIndex] = findSourceMapping(cursors[sourceIndex], address);
             }
             Mapping mapping = currentMappings[sourceIndex];
             limit = Math.min(limit, mapping.endAddress());
@@ -36,5 +39,16 @@ final class MergedCursor implements BlockSource.Cursor {
             }
         }
         return new Mapping.Gap(address, limit);
+    }
+
+    private Mapping findSourceMapping(BlockSource.Cursor cursor, long address) {
+        try {
+            return cursor.findMapping(address);
+        } catch (CorruptDataException damage) {
+            if (!skipsDamage) {
+                throw damage;
+            }
+            return new Mapping.Unreadable(address, cursor.findDamageEnd(address));
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.custody.storage.layer;
 
 import static dev.custody.model.Blocks.END_ADDRESS;
 
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.IndexCache;
 import dev.custody.storage.file.StorageContext;
 import java.nio.ByteBuffer;
@@ -48,6 +49,16 @@ final class RunCursor implements BlockSource.Cursor {
         return mapping.endAddress() > run.endAddress() ? mapping.slice(address, run.endAddress()) : mapping;
     }
 
+    /** A damaged fence page hides the bounds of all later segments too. */
+    @Override
+    public long findDamageEnd(long address) {
+        try {
+            return Math.min(run.endAddress(), findFenceEndingAfter(address).endAddress());
+        } catch (CorruptDataException _) {
+            return run.endAddress();
+        }
+    }
+
     /** Returns the file position of the first segment that ends after {@code address}. */
     long findSegmentPosition(long address) {
         return findFenceEndingAfter(address).position();
@@ -69,6 +80,8 @@ final class RunCursor implements BlockSource.Cursor {
 
     private Fence readFence(int segmentIndex) {
         if (page == null || pageIndex != segmentIndex / Run.FENCES_PER_PAGE) {
+            // The previous page must not stand in for one whose read fails.
+            page = null;
             pageIndex = segmentIndex / Run.FENCES_PER_PAGE;
             int fenceCount = Math.min(Run.FENCES_PER_PAGE, run.segmentCount() - pageIndex * Run.FENCES_PER_PAGE);
             var key = new IndexCache.Key(

@@ -13,6 +13,7 @@ import dev.custody.storage.ReplicaExport;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.StorageOptions;
 import java.util.Set;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InvalidUseTest {
@@ -65,7 +66,7 @@ class InvalidUseTest {
         ReplicaChunk second = fixture.readChunk(export, 1);
         byte[] bytes = first.blocks().getBytes().clone();
         bytes[bytes.length - 1] ^= 1;
-        ReplicaChunk damaged = new ReplicaChunk(0, new byte[0], ROOT, BlockBatch.wrap(bytes), false, false);
+        ReplicaChunk damaged = new ReplicaChunk(0, new byte[0], ROOT, BlockBatch.wrap(bytes), false, false, List.of());
 
         assertThatThrownBy(() -> target.writeChunk(second, () -> {})).hasMessageContaining("sequenceNumber=1");
         assertThatThrownBy(() -> target.writeChunk(damaged, () -> {})).hasMessageContaining("damaged block");
