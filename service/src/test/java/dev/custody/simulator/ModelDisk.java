@@ -87,6 +87,14 @@ final class ModelDisk {
         return awaitCallback(callback -> handle.writeData(offset, new byte[] {1}, callback));
     }
 
+    DiskError tryWriteZeroes(int offset, int length) {
+        DiskError error = awaitCallback(callback -> handle.writeZeroes(offset, length, callback));
+        if (error == null) {
+            Arrays.fill(expected, offset, offset + length, (byte) 0);
+        }
+        return error;
+    }
+
     void checkRandomRange() {
         int offset = scheduler.getRandom().nextInt(expected.length);
         checkRange(offset, Math.min(expected.length - offset, drawLength()));
@@ -96,7 +104,7 @@ final class ModelDisk {
         checkRange(0, expected.length);
     }
 
-    private void checkRange(int offset, int length) {
+    void checkRange(int offset, int length) {
         GroupReply.Allocation allocation = awaitCallback(callback -> handle.listAllocation(offset, length, callback));
         assertThat(allocation.error()).isNull();
         assertThat(allocation.endOffset()).isBetween(offset + 1L, (long) offset + length);

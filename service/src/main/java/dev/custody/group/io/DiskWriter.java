@@ -17,6 +17,7 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.WriterState;
 import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
@@ -239,6 +240,9 @@ public final class DiskWriter {
             context.reportCorruption(exception);
             return DiskError.CORRUPT_DATA;
         }
+        if (request.data() == null && !requestSpaceForPartialBlocks(blocks)) {
+            return DiskError.NO_SPACE;
+        }
         uncommittedWrites.addLast(blocks);
         commitMeter.recordState(WaitReason.COMMIT, uncommittedWrites.size());
         context.getLogLimits().addUncommittedBytes(blocks.getBytes().length);
@@ -250,6 +254,17 @@ public final class DiskWriter {
                 blocks);
         gaps.claimUntilCommit(request);
         return null;
+    }
+
+    /** Zeroing stores the blocks that it covers in part as data. If it covers more whole ones, those may use the reserve. */
+    private boolean requestSpaceForPartialBlocks(BlockBatch blocks) {
+        long dataBytes = (long) blocks.getDataBlockCount() * BLOCK_BYTES;
+        if (dataBytes == 0) {
+            return true;
+        }
+        long zeroBlockCount = blocks.listExtents().stream().filter(Extent::zero).mapToLong(Extent::countBlocks).sum();
+        return context.getLog().requestSpace(dataBytes)
+                || (zeroBlockCount > blocks.getDataBlockCount() && context.getLog().getMinExtendedBytes() >= dataBytes);
     }
 
     /** Returns whether the write covers all that the disk has of its partial last block, which may be lost. */

@@ -1,0 +1,17 @@
+# Unaligned trims used up the reserve, and halted a node
+
+**Found by** an independent, model-run test of storage.
+
+**How it showed.** During a cut, a client filled its volumes and then sent 8 KiB trims from a partition at sector 63. Free space fell by 7 KiB per trim, to 0. A node
+halted, could not restart, and the group lost its quorum.
+
+**Cause.** The primary asked for space only for a request with data. But it stores the partly covered blocks at both ends of a zeroed range as data.
+
+**Fix.** It asks for the space of those blocks too. A request that zeroes more whole blocks than it stores may use the quarter of the reserve that
+[freeing deltas](full-standby-blocks-purge.md) use. Any other gets `ENOSPC`, and changes nothing.
+
+**Rejected.** Rounding a trim inwards: trimmed ranges are promised to read as zero.
+
+**Cost.** On a full volume, a short unaligned trim fails like a write. A longer one fails once that quarter is used.
+
+**Test.** `UnalignedTrimTest`.
