@@ -89,10 +89,11 @@ class RepairTest extends GroupFixture {
         runForSeconds(20);
         var recorder = new MessageRecorder(region.getFabric());
 
-        region.getCatalog().setReplicas(groupId, List.of("n4", "n2", "n3"));
+        assertEquals("n1", getPlacement().primary().name());
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
         runForSeconds(120);
 
-        assertEquals(List.of("n4", "n2", "n3", "n1"), listInSyncNames());
+        assertEquals(List.of("n1", "n2", "n4", "n3"), listInSyncNames());
         assertEquals(1, recorder.listMessages(CopyChunk.class).stream().filter(message -> message.chunk().last()).count());
     }
 
