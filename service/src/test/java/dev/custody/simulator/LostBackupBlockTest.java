@@ -18,6 +18,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.LostRange;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +74,21 @@ final class LostBackupBlockTest {
         ModelDisk disk = new ModelDisk(south, CLONE_NAME, null, fixture.backupContent);
         disk.writeDenseRange(LOST_OFFSET, LOST_BYTES);
         disk.checkAll();
+    }
+
+    @Test
+    void readsAroundReplacedLostBlocksOfRestoredGroupWithoutSpace() {
+        damageBlocks(north.region().listNodes());
+        north.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
+        completeJob(north, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, CLONE_NAME, false));
+        ModelDisk disk = new ModelDisk(north, CLONE_NAME, null, fixture.backupContent);
+
+        assertThat(disk.tryWriteZeroes(LOST_OFFSET, BLOCK_BYTES)).isNull();
+        var read = new GroupRequest.Read(attachDisk(north, CLONE_NAME, null), 1, LOST_OFFSET + LOST_BYTES);
+        assertThat(north.awaitReply(CLONE_NAME, read).error()).isEqualTo(DiskError.CORRUPT_DATA);
+
+        assertThat(disk.tryWriteZeroes(LOST_OFFSET, LOST_BYTES)).isNull();
+        disk.checkRange(1, DISK_BYTES - 2);
     }
 
     @Test

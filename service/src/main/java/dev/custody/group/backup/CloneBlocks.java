@@ -96,11 +96,11 @@ public final class CloneBlocks {
      * onCopied} gets the address where it ended. If the group has ceased to be this clone, nothing is copied.
      */
     void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, LongConsumer onCopied) {
-        copyBlocks(origin, diskNumber, startAddress, Blocks.END_ADDRESS, onCopied);
+        copyBlocks(origin, diskNumber, startAddress, startAddress, Blocks.END_ADDRESS, onCopied);
     }
 
-    /** Also stops at {@code maxEndAddress}. */
-    void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, long maxEndAddress, LongConsumer onCopied) {
+    /** Also stops at {@code maxEndAddress}. Without space it still copies up to {@code minEndAddress}, which the caller has checked. */
+    void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, long minEndAddress, long maxEndAddress, LongConsumer onCopied) {
         var request = new GroupRequest.ReadAllocated(
                 origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress), /* isForStoredCopy= */ true);
         otherGroups.callUntilAnswered(
@@ -109,11 +109,13 @@ public final class CloneBlocks {
                 reply -> context.runWhenAdmitted(() -> {
                     if (!isCurrent(origin)) {
                         onCopied.accept(startAddress);
-                    } else if (reply.error() != null
-                            || !context.getLog().requestSpace(reply.blocks().getBytes().length)) {
-                        retryLater(() -> copyBlocks(origin, diskNumber, startAddress, maxEndAddress, onCopied));
+                        return;
+                    }
+                    long limit = reply.error() == null && context.getLog().requestSpace(reply.blocks().getBytes().length) ? maxEndAddress : minEndAddress;
+                    if (reply.error() != null || limit == startAddress) {
+                        retryLater(() -> copyBlocks(origin, diskNumber, startAddress, minEndAddress, maxEndAddress, onCopied));
                     } else {
-                        long endAddress = Math.min(maxEndAddress, Blocks.toEndAddress(diskNumber, reply.endOffset()));
+                        long endAddress = Math.min(limit, Blocks.toEndAddress(diskNumber, reply.endOffset()));
                         runUntilReadable(new Copy(
                                 origin, diskNumber, reply.blocks(), startAddress, endAddress, onCopied)::proposeGaps);
                     }

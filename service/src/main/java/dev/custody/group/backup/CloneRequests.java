@@ -15,14 +15,14 @@ import dev.custody.model.Extent;
 import dev.custody.model.Names;
 import dev.custody.runtime.flow.WaitReason;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between disk requests and the disks of a clone that has gaps. A request inside a gap is answered by the origin.
- * A drill completes any other read from the origin too, so that it stores only what was written. Otherwise the gaps that a
- * request depends on are filled first.
+ * Any other read is completed from the origin, so that it needs no space. The gaps that a write depends on are filled first.
  */
 public final class CloneRequests implements GapGuard {
     /** The ordinary handling of a request, which calls one of the two callbacks. */
@@ -37,6 +37,9 @@ public final class CloneRequests implements GapGuard {
 
     /** Whether the first queued write waits for a copy, or for the repair of the index that shows its gaps. */
     private boolean isPreparingWrite;
+
+    /** Whether the last preparation of a write found no space for its copy. */
+    private boolean lacksSpace;
 
     public CloneRequests(PrimaryContext context, CloneBlocks blocks, Handler handler, OtherGroups otherGroups) {
         this.context = context;
@@ -68,22 +71,10 @@ public final class CloneRequests implements GapGuard {
         CloneOrigin origin = getOrigin();
         Attachment originDisk = origin.attachDisk(diskNumber);
         if (gap.equals(toRange(diskNumber, request.offset(), endOffset)) && endOffset <= originDisk.sizeBytes()) {
-            askOrigin(new GroupRequest.Read(originDisk, request.offset(), request.length()), respond, retryLater);
-        } else if (Names.isDrillName(context.getGroupName())) {
-            readAcrossGaps(request, respond, retryLater);
+            askOrigin(origin, new GroupRequest.Read(originDisk, request.offset(), request.length()), respond, retryLater);
         } else {
-            fillGapAndRead(request, gap, respond, retryLater);
+            readAcrossGaps(request, respond, retryLater);
         }
-    }
-
-    private void fillGapAndRead(
-            GroupRequest.Read request, Extent gap, Consumer<GroupReply> respond, Runnable retryLater) {
-        blocks.copyBlocks(
-                getOrigin(),
-                request.attachment().diskNumber(),
-                gap.startAddress(),
-                computeCopyLimit(gap),
-                _ -> runUnderLease(() -> read(request, respond, retryLater)));
     }
 
     /** The origin never changes, so it is read first, and the gaps are those at the moment of the local read. */
@@ -91,22 +82,43 @@ public final class CloneRequests implements GapGuard {
         CloneOrigin origin = getOrigin();
         Attachment originDisk = origin.attachDisk(request.attachment().diskNumber());
         int length = (int) Math.clamp(originDisk.sizeBytes() - request.offset(), 0, request.length());
-        var originRead = new GroupRequest.Read(originDisk, request.offset(), length);
-        otherGroups.callUntilAnswered(
-                origin.groupName(),
-                originRead,
-                original -> runUnderLease(() -> {
-                    List<Extent> gaps = listGaps(request);
-                    if (!blocks.isCurrent(origin)) {
-                        retryLater.run();
-                    } else if (original.error() != null && !gaps.isEmpty()) {
-                        // The origin may have lost a block that is no gap.
-                        fillGapAndRead(request, gaps.getFirst(), respond, retryLater);
-                    } else {
-                        handler.handleRequest(
-                                request, reply -> respond.accept(copyGaps(request, gaps, original, reply)), retryLater);
-                    }
-                }));
+        Consumer<byte[]> readLocally = original -> runUnderLease(() -> {
+            List<Extent> gaps = listGaps(request);
+            if (blocks.isCurrent(origin)) {
+                handler.handleRequest(request, reply -> respond.accept(copyGaps(request, gaps, original, reply)), retryLater);
+            } else {
+                retryLater.run();
+            }
+        });
+        otherGroups.callUntilAnswered(origin.groupName(), new GroupRequest.Read(originDisk, request.offset(), length), reply -> {
+            if (reply.error() == null) {
+                readLocally.accept(reply.data());
+                return;
+            }
+            // The origin may have lost a block that is no gap.
+            byte[] original = new byte[length];
+            runUnderLease(() -> readEachGap(origin, request, listGaps(request).iterator(), original, () -> readLocally.accept(original), respond, retryLater));
+        });
+    }
+
+    /** Reads {@code gaps} into {@code original}, which starts at the request's offset. {@code respond} receives only an error. */
+    private void readEachGap(CloneOrigin origin, GroupRequest.Read request, Iterator<Extent> gaps, byte[] original, Runnable onRead, Consumer<GroupReply> respond, Runnable retryLater) {
+        if (!gaps.hasNext()) {
+            onRead.run();
+            return;
+        }
+        Extent gap = gaps.next();
+        int start = toIndex(request, gap.startAddress(), original.length);
+        int length = toIndex(request, gap.endAddress(), original.length) - start;
+        Attachment originDisk = origin.attachDisk(request.attachment().diskNumber());
+        askOrigin(origin, new GroupRequest.Read(originDisk, request.offset() + start, length), reply -> {
+            if (reply instanceof GroupReply.Data data && data.error() == null) {
+                System.arraycopy(data.data(), 0, original, start, length);
+                readEachGap(origin, request, gaps, original, onRead, respond, retryLater);
+            } else {
+                respond.accept(reply);
+            }
+        }, retryLater);
     }
 
     private List<Extent> listGaps(GroupRequest.Read request) {
@@ -121,18 +133,20 @@ public final class CloneRequests implements GapGuard {
         return gaps;
     }
 
-    private static GroupReply copyGaps(
-            GroupRequest.Read request, List<Extent> gaps, GroupReply.Data original, GroupReply reply) {
+    private static GroupReply copyGaps(GroupRequest.Read request, List<Extent> gaps, byte[] original, GroupReply reply) {
         if (reply instanceof GroupReply.Data local && local.error() == null) {
-            int diskNumber = request.attachment().diskNumber();
-            int length = original.data().length;
             for (Extent gap : gaps) {
-                int start = Math.clamp(Blocks.toOffset(diskNumber, gap.startAddress()) - request.offset(), 0, length);
-                int end = Math.clamp(Blocks.toOffset(diskNumber, gap.endAddress()) - request.offset(), 0, length);
-                System.arraycopy(original.data(), start, local.data(), start, end - start);
+                int start = toIndex(request, gap.startAddress(), original.length);
+                int end = toIndex(request, gap.endAddress(), original.length);
+                System.arraycopy(original, start, local.data(), start, end - start);
             }
         }
         return reply;
+    }
+
+    /** Returns the index of {@code address} in the request's data, limited to {@code length}. */
+    private static int toIndex(GroupRequest.Read request, long address, int length) {
+        return Math.clamp(Blocks.toOffset(request.attachment().diskNumber(), address) - request.offset(), 0, length);
     }
 
     /** Answers for the prefix that is all gap, or has none. */
@@ -164,7 +178,7 @@ public final class CloneRequests implements GapGuard {
                     retryLater);
         } else {
             long endOffset = Math.min(Blocks.toOffset(diskNumber, gap.endAddress()), originDisk.sizeBytes());
-            askOrigin(
+            askOrigin(getOrigin(),
                     new GroupRequest.ListAllocation(
                             originDisk, request.offset(), Math.min(request.length(), endOffset - request.offset())),
                     respond,
@@ -173,15 +187,18 @@ public final class CloneRequests implements GapGuard {
     }
 
     @Override
-    public boolean prepareWrite(GroupRequest.Write request) {
+    public @Nullable WaitReason prepareWrite(GroupRequest.Write request) {
         if (context.getCommitted().getOrigin() == null || request.length() == 0) {
-            return true;
+            return null;
         }
         if (!isPreparingWrite) {
             isPreparingWrite = true;
             blocks.runUntilReadable(() -> fillPartlyWrittenGap(request));
         }
-        return !isPreparingWrite && !blocks.hasUncommittedCopy(toRange(request));
+        if (isPreparingWrite || blocks.hasUncommittedCopy(toRange(request))) {
+            return WaitReason.CLONE_GAP;
+        }
+        return lacksSpace ? WaitReason.SPACE : null;
     }
 
     @Override
@@ -193,12 +210,13 @@ public final class CloneRequests implements GapGuard {
 
     private void fillPartlyWrittenGap(GroupRequest.Write request) {
         Extent gap = findPartlyWrittenGap(request);
-        if (gap == null) {
+        lacksSpace = gap != null && !context.getLog().requestSpace(Blocks.BLOCK_BYTES);
+        if (gap == null || lacksSpace) {
             isPreparingWrite = false;
             return;
         }
         blocks.copyBlocks(
-                getOrigin(), request.attachment().diskNumber(), gap.startAddress(), computeCopyLimit(gap), _ -> {
+                getOrigin(), request.attachment().diskNumber(), gap.startAddress(), gap.endAddress(), computeCopyLimit(gap), _ -> {
                     isPreparingWrite = false;
                     context.getWriteQueue().scheduleRetry(WaitReason.CLONE_GAP);
                 });
@@ -236,8 +254,7 @@ public final class CloneRequests implements GapGuard {
 
     /** The origin forgets its backup only after the clone has stopped depending on it, so a resent request succeeds. */
     private <R extends GroupReply> void askOrigin(
-            GroupRequest<R> request, Consumer<GroupReply> respond, Runnable retryLater) {
-        CloneOrigin origin = getOrigin();
+            CloneOrigin origin, GroupRequest<R> request, Consumer<GroupReply> respond, Runnable retryLater) {
         otherGroups.callUntilAnswered(origin.groupName(), request, reply -> {
             if (reply.error() == null) {
                 respond.accept(reply);

@@ -133,10 +133,10 @@ public final class DiskWriter {
             return null;
         }
         WaitReason reason = findWaitReason(request, prefetch);
-        if (reason != null) {
+        if (reason != null && reason != WaitReason.SPACE) {
             return reason;
         }
-        DiskError error = proposeWrite(request);
+        DiskError error = reason == null ? proposeWrite(request) : DiskError.NO_SPACE;
         if (error == DiskError.NO_SPACE && isWithinSpaceTimeout()) {
             return WaitReason.SPACE;
         }
@@ -148,8 +148,9 @@ public final class DiskWriter {
         if (!lag.requestWrite()) {
             return WaitReason.RPO_PACING;
         }
-        if (!gaps.prepareWrite(request)) {
-            return WaitReason.CLONE_GAP;
+        WaitReason gapReason = gaps.prepareWrite(request);
+        if (gapReason != null) {
+            return gapReason;
         }
         if (prefetch != null && !prefetch.ensureCached()) {
             return WaitReason.PARTIAL_BLOCK_READ;
