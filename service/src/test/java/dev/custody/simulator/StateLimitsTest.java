@@ -25,15 +25,27 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each part of a group's replicated state has a limit, and no limit prevents a resync for good. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 final class StateLimitsTest {
-    private final BackupFixture fixture = new BackupFixture(1, false);
-    private final PairFixture pair = fixture.pair;
-    private final Site north = fixture.north;
-    private final Site south = fixture.south;
+    private final boolean splitMirroring;
+    private final BackupFixture fixture;
+    private final PairFixture pair;
+    private final Site north;
+    private final Site south;
+
+    StateLimitsTest(boolean splitMirroring) {
+        this.splitMirroring = splitMirroring;
+        fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        pair = fixture.pair;
+        north = fixture.north;
+        south = fixture.south;
+    }
 
     @BeforeEach
     void activateRegionOfBackup() {
@@ -63,6 +75,11 @@ final class StateLimitsTest {
     void limitsBackupsAndLeavesRoomForStandDowns() {
         String southId = completeJob(south, JobAction.RESEED, JobTarget.NONE).backupId();
         pair.awaitMirrored();
+        if (splitMirroring) {
+            // Removes the automatic copy, so that a later one needs room.
+            completeJob(south, JobAction.COPY_BACKUP, JobTarget.selectBackup(southId));
+            completeJob(north, JobAction.DELETE_BACKUP, JobTarget.selectBackup(southId));
+        }
         repeatUntilRefused(
                 300, _ -> north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, fixture.selectBackup()));
         assertThat(north.awaitStatus(GROUP_NAME).backupCount()).isEqualTo(200);
