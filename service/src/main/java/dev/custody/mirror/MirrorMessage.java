@@ -70,7 +70,7 @@ public sealed interface MirrorMessage extends Message {
             @Wire(9) boolean bypassesLog,
             @Wire(10) @Nullable Snapshot completed,
             @Wire(15) @Nullable PayloadSharing sharing,
- @Wire(16) boolean freesSpace)
+            @Wire(16) boolean freesSpace)
             implements MirrorMessage {
         public DeltaChunk(
                 UUID groupId,
@@ -94,7 +94,8 @@ public sealed interface MirrorMessage extends Message {
                     payload,
                     bypassesLog,
                     completed,
-                    null, false);
+                    null,
+                    false);
         }
 
         @Override
@@ -133,7 +134,9 @@ public sealed interface MirrorMessage extends Message {
                     endAddress,
                     newPayload,
                     bypassesLog,
-                    completed, null, freesSpace);
+                    completed,
+                    null,
+                    freesSpace);
         }
     }
 

@@ -68,6 +68,6 @@ public record PeerReport(
                 backlog,
                 stalledNodes,
                 unguardedWriters,
- maxFreeingDeltaBytes);
+                maxFreeingDeltaBytes);
     }
 }

@@ -64,7 +64,8 @@ final class FollowerSet {
         List<NodeId> members = new ArrayList<>(listFollowers(follower -> follower.isDamaged() || follower.isEmpty()));
         members.add(context.localNode());
         return primary.getCopy().isDamaged()
-                && Placements.listNames(members).containsAll(Placements.listNames(replica.getPlacement().inSync()));
+                && Placements.listNames(members)
+                        .containsAll(Placements.listNames(replica.getPlacement().inSync()));
     }
 
     /** Returns the highest index that is durable on every follower that commits wait for. */

@@ -51,7 +51,13 @@ final class LeaseTable {
         }
         pair.revokedTerms.forEach((groupId, term) -> outbox.send(requester, new RevokeLease(groupId, term)));
         return new LeaseReply(
-                requester.bootId(), request, granted, store.getAvailableBytes(), detector.isLocalNodeStopping(), store.getStateBudget().getLocalUsage(), store.getExtendedBytes());
+                requester.bootId(),
+                request,
+                granted,
+                store.getAvailableBytes(),
+                detector.isLocalNodeStopping(),
+                store.getStateBudget().getLocalUsage(),
+                store.getExtendedBytes());
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

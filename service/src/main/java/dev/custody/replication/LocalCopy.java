@@ -159,7 +159,8 @@ final class LocalCopy {
 
     /** Replaces this copy, which is then unusable, and returns its successor. */
     LocalCopy installImport(ReplicaImport replicaImport) {
-        GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(state.term(), false, replicaImport.hasUnreadableRanges(), false)));
+        GroupStore installed = replicaImport.install(
+                CODEC.encode(new DurableState(state.term(), false, replicaImport.hasUnreadableRanges(), false)));
         return new LocalCopy(groupId, installed, factory, damageListener);
     }
 

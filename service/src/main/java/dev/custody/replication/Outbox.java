@@ -62,7 +62,8 @@ final class Outbox {
                             0,
                             store.getAvailableBytes(),
                             List.of(message),
-                            getChannel(destination).creditWithheld, store.getExtendedBytes()));
+                            getChannel(destination).creditWithheld,
+                            store.getExtendedBytes()));
         } else {
             Channel channel = getChannel(destination);
             channel.addMessage(message);
@@ -258,7 +259,8 @@ final class Outbox {
                     returnedByteCount,
                     store.getAvailableBytes(),
                     messages,
-                    creditWithheld, store.getExtendedBytes());
+                    creditWithheld,
+                    store.getExtendedBytes());
             messages = new ArrayList<>();
             batchByteCount = 0;
             creditNeeded = false;

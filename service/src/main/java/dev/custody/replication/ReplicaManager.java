@@ -214,11 +214,7 @@ public final class ReplicaManager {
         long bootId = context.localNode().bootId();
         if (message instanceof LeaseRequest request) {
             context.detector().recordRequest(sender);
-            LeaseReply reply = context.leases()
-                    .answerRequest(
-                            sender,
-                            request,
-                            context.store());
+            LeaseReply reply = context.leases().answerRequest(sender, request, context.store());
             context.detector().sendMessage(sender.name(), reply, request.batched());
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
             context.leases().recordReply(sender, reply);

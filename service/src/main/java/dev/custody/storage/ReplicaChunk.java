@@ -21,4 +21,4 @@ public record ReplicaChunk(
         @Wire(4) BlockBatch blocks,
         @Wire(5) boolean hasLostBlocks,
         @Wire(6) boolean last,
- @Wire(7) List<DamagedBlocks> unreadableRanges) {}
+        @Wire(7) List<DamagedBlocks> unreadableRanges) {}

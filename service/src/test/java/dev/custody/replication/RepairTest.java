@@ -94,7 +94,11 @@ class RepairTest extends GroupFixture {
         runForSeconds(120);
 
         assertEquals(List.of("n1", "n2", "n4", "n3"), listInSyncNames());
-        assertEquals(1, recorder.listMessages(CopyChunk.class).stream().filter(message -> message.chunk().last()).count());
+        assertEquals(
+                1,
+                recorder.listMessages(CopyChunk.class).stream()
+                        .filter(message -> message.chunk().last())
+                        .count());
     }
 
     @Test
@@ -236,7 +240,9 @@ class RepairTest extends GroupFixture {
     }
 
     private List<String> listIndexFiles(String nodeName) {
-        return region.getNode(nodeName).getVolume().listFiles().stream().filter(FileKind.INDEX::matchesName).toList();
+        return region.getNode(nodeName).getVolume().listFiles().stream()
+                .filter(FileKind.INDEX::matchesName)
+                .toList();
     }
 
     private List<ByteBuffer> listReadResults(String nodeName) {

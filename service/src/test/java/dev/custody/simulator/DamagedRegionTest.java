@@ -29,16 +29,19 @@ final class DamagedRegionTest {
         disk.close();
         pair.awaitMirrored();
         pair.scheduler.runFor(Duration.ofMinutes(2));
-        pair.restartRegion(pair.north, node -> node.getVolume().listFiles().stream()
-                .filter(FileKind.BASE_CHECKSUMS::matchesName)
-                .forEach(fileName -> node.getVolume().punchHole(fileName, 0, 80)));
+        pair.restartRegion(
+                pair.north,
+                node -> node.getVolume().listFiles().stream()
+                        .filter(FileKind.BASE_CHECKSUMS::matchesName)
+                        .forEach(fileName -> node.getVolume().punchHole(fileName, 0, 80)));
         pair.scheduler.runFor(Duration.ofSeconds(30));
         rebuildOneReplica();
         var read = new GroupRequest.Read(BackupFixture.attachDisk(pair.north, GROUP_NAME, null), 0, 1);
         assertThat(pair.north.awaitReply(GROUP_NAME, read).error()).isEqualTo(DiskError.CORRUPT_DATA);
 
         completeJob(pair.north, JobAction.FAILOVER, JobTarget.NONE);
-        String backupId = completeJob(pair.north, JobAction.RESEED, JobTarget.NONE).backupId();
+        String backupId =
+                completeJob(pair.north, JobAction.RESEED, JobTarget.NONE).backupId();
         pair.awaitMirrored(pair.south, GROUP_NAME);
         completeJob(pair.north, JobAction.DELETE_BACKUP, JobTarget.selectBackup(backupId));
         pair.scheduler.runFor(Duration.ofSeconds(30));

@@ -68,7 +68,8 @@ final class FullStandbyTest {
         fillStandby(false);
         List<Long> allocatedBytes = listStandbyAllocatedBytes();
 
-        pair.awaitWrite(pair.startWrite(pair.north, HALF_BYTES + 16 * BLOCK_BYTES, HALF_BYTES - 16 * BLOCK_BYTES, null));
+        pair.awaitWrite(
+                pair.startWrite(pair.north, HALF_BYTES + 16 * BLOCK_BYTES, HALF_BYTES - 16 * BLOCK_BYTES, null));
 
         pair.scheduler.runFor(Duration.ofMinutes(1));
         assertThat(listStandbyAllocatedBytes()).isEqualTo(allocatedBytes);

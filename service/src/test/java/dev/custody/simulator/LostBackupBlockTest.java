@@ -79,7 +79,9 @@ final class LostBackupBlockTest {
     @Test
     void readsAroundReplacedLostBlocksOfRestoredGroupWithoutSpace() {
         damageBlocks(north.region().listNodes());
-        north.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
+        north.region()
+                .listNodes()
+                .forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
         completeJob(north, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, CLONE_NAME, false));
         ModelDisk disk = new ModelDisk(north, CLONE_NAME, null, fixture.backupContent);
 

@@ -138,7 +138,8 @@ final class ReleasedBackupFiguresTest {
                 List.of(),
                 null,
                 List.of(),
-                List.of(), 0);
+                List.of(),
+                0);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

@@ -24,7 +24,11 @@ final class UnalignedTrimTest {
         pair.awaitMirrored();
         pair.scheduler.runFor(Duration.ofMinutes(2));
         pair.cutLink();
-        pair.north.region().listNodes().forEach(node -> node.getVolume().setCapacityBytes(node.getVolume().getAllocatedBytes() + RESERVED_BYTES));
+        pair.north
+                .region()
+                .listNodes()
+                .forEach(node ->
+                        node.getVolume().setCapacityBytes(node.getVolume().getAllocatedBytes() + RESERVED_BYTES));
         pair.scheduler.runFor(Duration.ofSeconds(1));
     }
 
@@ -44,7 +48,8 @@ final class UnalignedTrimTest {
         }
 
         assertThat(acceptedCount).isPositive();
-        assertThat(pair.north.region().listNodes()).allSatisfy(node -> assertThat(node.getVolume().getFreeBytes()).isGreaterThan(RESERVED_BYTES / 2));
+        assertThat(pair.north.region().listNodes())
+                .allSatisfy(node -> assertThat(node.getVolume().getFreeBytes()).isGreaterThan(RESERVED_BYTES / 2));
         disk.checkRange(0, 256 * BLOCK_BYTES);
     }
 }

@@ -100,7 +100,13 @@ public final class CloneBlocks {
     }
 
     /** Also stops at {@code maxEndAddress}. Without space it still copies up to {@code minEndAddress}, which the caller has checked. */
-    void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, long minEndAddress, long maxEndAddress, LongConsumer onCopied) {
+    void copyBlocks(
+            CloneOrigin origin,
+            int diskNumber,
+            long startAddress,
+            long minEndAddress,
+            long maxEndAddress,
+            LongConsumer onCopied) {
         var request = new GroupRequest.ReadAllocated(
                 origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress), /* isForStoredCopy= */ true);
         otherGroups.callUntilAnswered(
@@ -111,9 +117,14 @@ public final class CloneBlocks {
                         onCopied.accept(startAddress);
                         return;
                     }
-                    long limit = reply.error() == null && context.getLog().requestSpace(reply.blocks().getBytes().length) ? maxEndAddress : minEndAddress;
+                    long limit = reply.error() == null
+                                    && context.getLog()
+                                            .requestSpace(reply.blocks().getBytes().length)
+                            ? maxEndAddress
+                            : minEndAddress;
                     if (reply.error() != null || limit == startAddress) {
-                        retryLater(() -> copyBlocks(origin, diskNumber, startAddress, minEndAddress, maxEndAddress, onCopied));
+                        retryLater(() ->
+                                copyBlocks(origin, diskNumber, startAddress, minEndAddress, maxEndAddress, onCopied));
                     } else {
                         long endAddress = Math.min(limit, Blocks.toEndAddress(diskNumber, reply.endOffset()));
                         runUntilReadable(new Copy(

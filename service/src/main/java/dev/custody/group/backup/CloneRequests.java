@@ -71,7 +71,8 @@ public final class CloneRequests implements GapGuard {
         CloneOrigin origin = getOrigin();
         Attachment originDisk = origin.attachDisk(diskNumber);
         if (gap.equals(toRange(diskNumber, request.offset(), endOffset)) && endOffset <= originDisk.sizeBytes()) {
-            askOrigin(origin, new GroupRequest.Read(originDisk, request.offset(), request.length()), respond, retryLater);
+            askOrigin(
+                    origin, new GroupRequest.Read(originDisk, request.offset(), request.length()), respond, retryLater);
         } else {
             readAcrossGaps(request, respond, retryLater);
         }
@@ -85,24 +86,40 @@ public final class CloneRequests implements GapGuard {
         Consumer<byte[]> readLocally = original -> runUnderLease(() -> {
             List<Extent> gaps = listGaps(request);
             if (blocks.isCurrent(origin)) {
-                handler.handleRequest(request, reply -> respond.accept(copyGaps(request, gaps, original, reply)), retryLater);
+                handler.handleRequest(
+                        request, reply -> respond.accept(copyGaps(request, gaps, original, reply)), retryLater);
             } else {
                 retryLater.run();
             }
         });
-        otherGroups.callUntilAnswered(origin.groupName(), new GroupRequest.Read(originDisk, request.offset(), length), reply -> {
-            if (reply.error() == null) {
-                readLocally.accept(reply.data());
-                return;
-            }
-            // The origin may have lost a block that is no gap.
-            byte[] original = new byte[length];
-            runUnderLease(() -> readEachGap(origin, request, listGaps(request).iterator(), original, () -> readLocally.accept(original), respond, retryLater));
-        });
+        otherGroups.callUntilAnswered(
+                origin.groupName(), new GroupRequest.Read(originDisk, request.offset(), length), reply -> {
+                    if (reply.error() == null) {
+                        readLocally.accept(reply.data());
+                        return;
+                    }
+                    // The origin may have lost a block that is no gap.
+                    byte[] original = new byte[length];
+                    runUnderLease(() -> readEachGap(
+                            origin,
+                            request,
+                            listGaps(request).iterator(),
+                            original,
+                            () -> readLocally.accept(original),
+                            respond,
+                            retryLater));
+                });
     }
 
     /** Reads {@code gaps} into {@code original}, which starts at the request's offset. {@code respond} receives only an error. */
-    private void readEachGap(CloneOrigin origin, GroupRequest.Read request, Iterator<Extent> gaps, byte[] original, Runnable onRead, Consumer<GroupReply> respond, Runnable retryLater) {
+    private void readEachGap(
+            CloneOrigin origin,
+            GroupRequest.Read request,
+            Iterator<Extent> gaps,
+            byte[] original,
+            Runnable onRead,
+            Consumer<GroupReply> respond,
+            Runnable retryLater) {
         if (!gaps.hasNext()) {
             onRead.run();
             return;
@@ -111,14 +128,18 @@ public final class CloneRequests implements GapGuard {
         int start = toIndex(request, gap.startAddress(), original.length);
         int length = toIndex(request, gap.endAddress(), original.length) - start;
         Attachment originDisk = origin.attachDisk(request.attachment().diskNumber());
-        askOrigin(origin, new GroupRequest.Read(originDisk, request.offset() + start, length), reply -> {
-            if (reply instanceof GroupReply.Data data && data.error() == null) {
-                System.arraycopy(data.data(), 0, original, start, length);
-                readEachGap(origin, request, gaps, original, onRead, respond, retryLater);
-            } else {
-                respond.accept(reply);
-            }
-        }, retryLater);
+        askOrigin(
+                origin,
+                new GroupRequest.Read(originDisk, request.offset() + start, length),
+                reply -> {
+                    if (reply instanceof GroupReply.Data data && data.error() == null) {
+                        System.arraycopy(data.data(), 0, original, start, length);
+                        readEachGap(origin, request, gaps, original, onRead, respond, retryLater);
+                    } else {
+                        respond.accept(reply);
+                    }
+                },
+                retryLater);
     }
 
     private List<Extent> listGaps(GroupRequest.Read request) {
@@ -133,7 +154,8 @@ public final class CloneRequests implements GapGuard {
         return gaps;
     }
 
-    private static GroupReply copyGaps(GroupRequest.Read request, List<Extent> gaps, byte[] original, GroupReply reply) {
+    private static GroupReply copyGaps(
+            GroupRequest.Read request, List<Extent> gaps, byte[] original, GroupReply reply) {
         if (reply instanceof GroupReply.Data local && local.error() == null) {
             for (Extent gap : gaps) {
                 int start = toIndex(request, gap.startAddress(), original.length);
@@ -178,7 +200,8 @@ public final class CloneRequests implements GapGuard {
                     retryLater);
         } else {
             long endOffset = Math.min(Blocks.toOffset(diskNumber, gap.endAddress()), originDisk.sizeBytes());
-            askOrigin(getOrigin(),
+            askOrigin(
+                    getOrigin(),
                     new GroupRequest.ListAllocation(
                             originDisk, request.offset(), Math.min(request.length(), endOffset - request.offset())),
                     respond,
@@ -216,7 +239,12 @@ public final class CloneRequests implements GapGuard {
             return;
         }
         blocks.copyBlocks(
-                getOrigin(), request.attachment().diskNumber(), gap.startAddress(), gap.endAddress(), computeCopyLimit(gap), _ -> {
+                getOrigin(),
+                request.attachment().diskNumber(),
+                gap.startAddress(),
+                gap.endAddress(),
+                computeCopyLimit(gap),
+                _ -> {
                     isPreparingWrite = false;
                     context.getWriteQueue().scheduleRetry(WaitReason.CLONE_GAP);
                 });

@@ -38,7 +38,13 @@ public final class SpaceReservations {
     private record Reservation(long byteCount, long expiryMillis) {}
 
     private record Query(
-            UUID groupId, List<NodeId> members, long byteCount, long neededBytes, boolean isRepetition, Map<String, SpaceAnswer> answers, LongConsumer callback) {
+            UUID groupId,
+            List<NodeId> members,
+            long byteCount,
+            long neededBytes,
+            boolean isRepetition,
+            Map<String, SpaceAnswer> answers,
+            LongConsumer callback) {
         Query createRepetition() {
             return new Query(groupId, members, byteCount, neededBytes, true, new HashMap<>(), callback);
         }
@@ -114,7 +120,8 @@ public final class SpaceReservations {
         if (!isAmple && answers.size() < query.members().size()) {
             return;
         }
-        if (!isAmple && !query.isRepetition()
+        if (!isAmple
+                && !query.isRepetition()
                 && findCommonBytes(query) >= query.neededBytes()
                 && answers.stream().anyMatch(other -> other.unreservedBytes() < query.neededBytes())) {
             queries.remove(answer.queryId());
@@ -138,7 +145,10 @@ public final class SpaceReservations {
     private SpaceAnswer createAnswer(SpaceReservation request) {
         long availableBytes = store.getAvailableBytes();
         long totalBytes = getTotalBytes();
-        return new SpaceAnswer(request.queryId(), availableBytes - (totalBytes - request.byteCount()), totalBytes <= availableBytes / 2);
+        return new SpaceAnswer(
+                request.queryId(),
+                availableBytes - (totalBytes - request.byteCount()),
+                totalBytes <= availableBytes / 2);
     }
 
     private void finishQuery(long queryId) {

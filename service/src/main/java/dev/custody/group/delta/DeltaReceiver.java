@@ -90,7 +90,9 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
      * one. A resync frees nothing, because the backup keeps the fork's blocks.
      */
     public long computeMaxFreeingDeltaBytes() {
-        return hasSpace() || context.getCommitted().getCustody().atFork() ? 0 : context.getLog().getMinExtendedBytes() / 2;
+        return hasSpace() || context.getCommitted().getCustody().atFork()
+                ? 0
+                : context.getLog().getMinExtendedBytes() / 2;
     }
 
     public long countResyncLinkBytes(long intervalMillis) {
@@ -163,7 +165,8 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
 
     @Override
     public boolean requestSpace(boolean freesSpace) {
-        return context.getLog().requestSpace(1) || (freesSpace && context.getLog().getMinExtendedBytes() > 0);
+        return context.getLog().requestSpace(1)
+                || (freesSpace && context.getLog().getMinExtendedBytes() > 0);
     }
 
     private boolean allowsSender(GroupState state, Delta delta) {

@@ -73,7 +73,8 @@ public final class DeltaSender {
             BranchBudget budget) {
         this.context = context;
         this.slot = new TransferSlot(transfers, channel);
-        this.rules = new DeltaRules(context, ageMillis, new ZeroDeltas(context.getLayers()), new FreeingDeltas(context));
+        this.rules =
+                new DeltaRules(context, ageMillis, new ZeroDeltas(context.getLayers()), new FreeingDeltas(context));
         this.budget = budget;
         this.channel = channel;
         this.damage = new SourceDamage(context);

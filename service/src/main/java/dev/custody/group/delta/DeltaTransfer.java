@@ -230,7 +230,9 @@ public final class DeltaTransfer implements Flow {
                         address,
                         ChunkPayload.EMPTY,
                         bypassesLog,
-                        null, null, freesSpace));
+                        null,
+                        null,
+                        freesSpace));
         return true;
     }
 
@@ -378,7 +380,8 @@ public final class DeltaTransfer implements Flow {
                         chunk.payload(),
                         bypassesLog,
                         completed,
-                        routes.hasFollowers() ? createSharing(routes.getNodeName(routeIndex)) : null, freesSpace));
+                        routes.hasFollowers() ? createSharing(routes.getNodeName(routeIndex)) : null,
+                        freesSpace));
     }
 
     private List<StripeSet> listFollowerStripes() {

@@ -117,8 +117,14 @@ final class FreeingDeltas {
 
         private void countFreedBytes(Extent zeroExtent) {
             Layers.ExtentSlice slice = context.getLayers()
-                    .listChanges(Layers.EMPTY, changes.baseLayerId(), zeroExtent.startAddress(), zeroExtent.endAddress(), EXTENTS_PER_STEP);
-            freedBytes += slice.extents().stream().mapToLong(Extent::countBlocks).sum() * BLOCK_BYTES;
+                    .listChanges(
+                            Layers.EMPTY,
+                            changes.baseLayerId(),
+                            zeroExtent.startAddress(),
+                            zeroExtent.endAddress(),
+                            EXTENTS_PER_STEP);
+            freedBytes +=
+                    slice.extents().stream().mapToLong(Extent::countBlocks).sum() * BLOCK_BYTES;
             if (slice.endAddress() < zeroExtent.endAddress()) {
                 zeroExtents.addFirst(new Extent(slice.endAddress(), zeroExtent.endAddress(), true));
             }

@@ -17,8 +17,8 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.WriterState;
 import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
-import dev.custody.model.Extent;
 import dev.custody.model.Blocks;
+import dev.custody.model.Extent;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
@@ -263,9 +263,13 @@ public final class DiskWriter {
         if (dataBytes == 0) {
             return true;
         }
-        long zeroBlockCount = blocks.listExtents().stream().filter(Extent::zero).mapToLong(Extent::countBlocks).sum();
+        long zeroBlockCount = blocks.listExtents().stream()
+                .filter(Extent::zero)
+                .mapToLong(Extent::countBlocks)
+                .sum();
         return context.getLog().requestSpace(dataBytes)
-                || (zeroBlockCount > blocks.getDataBlockCount() && context.getLog().getMinExtendedBytes() >= dataBytes);
+                || (zeroBlockCount > blocks.getDataBlockCount()
+                        && context.getLog().getMinExtendedBytes() >= dataBytes);
     }
 
     /** Returns whether the write covers all that the disk has of its partial last block, which may be lost. */

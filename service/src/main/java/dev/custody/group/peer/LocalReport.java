@@ -115,7 +115,11 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
         }
         return mirror.getReceiver().hasSpace()
                 ? 0
-                : ChangeSize.estimateChanges(context.getLayers(), state.getChain().getNewest().layerId(), staging.layerId()).dataBytes();
+                : ChangeSize.estimateChanges(
+                                context.getLayers(),
+                                state.getChain().getNewest().layerId(),
+                                staging.layerId())
+                        .dataBytes();
     }
 
     private @Nullable Integer findResyncPriority() {

@@ -96,7 +96,10 @@ public sealed interface GroupMessage extends Message {
      * @param isAmple whether all reservations, the requested one included, take at most half of the available space
      */
     @Wire(122)
-    record SpaceAnswer(@Wire(1) long queryId, @Wire(2) long unreservedBytes, @Wire(3) boolean isAmple) implements GroupMessage {}
+    record SpaceAnswer(
+            @Wire(1) long queryId,
+            @Wire(2) long unreservedBytes,
+            @Wire(3) boolean isAmple) implements GroupMessage {}
 
     /** Asks another node of the region which nodes of the peer region it reaches. */
     @Wire(111)

@@ -130,7 +130,14 @@ final class DiskReplicaExport implements ReplicaExport {
         BlockReader.Result result = reader.readBatch(step);
         boolean hasLostBlocks = !result.damagedBlocks().isEmpty();
         return new ChunkRead(
-                new ReplicaChunk(chunkNumber, statePart, layer.layerId(), result.blocks(), hasLostBlocks, isLast, unreadableRanges),
+                new ReplicaChunk(
+                        chunkNumber,
+                        statePart,
+                        layer.layerId(),
+                        result.blocks(),
+                        hasLostBlocks,
+                        isLast,
+                        unreadableRanges),
                 result.damagedBlocks());
     }
 

@@ -184,7 +184,8 @@ final class DiskReplicaImport implements ReplicaImport {
             openRunWriter(runWriters, chunk.layerId()).writeBlocks(blocks);
         }
         for (DamagedBlocks range : chunk.unreadableRanges()) {
-            openRunWriter(unreadableRunWriters, chunk.layerId()).writeUnreadableRange(range.startAddress(), range.endAddress());
+            openRunWriter(unreadableRunWriters, chunk.layerId())
+                    .writeUnreadableRange(range.startAddress(), range.endAddress());
         }
         if (chunk.last()) {
             runWriters.forEach(this::finishRun);

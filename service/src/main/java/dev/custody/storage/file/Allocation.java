@@ -23,7 +23,10 @@ public interface Allocation<T> {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 return allocation.run();
-            } catch (NoSuchFileException | FileAlreadyExistsException | ClosedChannelException | SyncFailedException exception) {
+            } catch (NoSuchFileException
+                    | FileAlreadyExistsException
+                    | ClosedChannelException
+                    | SyncFailedException exception) {
                 throw exception;
             } catch (IOException exception) {
                 if (attemptCount == MAX_ATTEMPT_COUNT) {

@@ -202,7 +202,11 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     /** Like {@link #allocateSpace} for the whole file, and retried like a write. */
     public void allocateFile(String name) {
-        accessFile("allocate space for", name, file -> retryAllocation(() -> LinuxFileCalls.allocateSpace(file.descriptor(), Math.max(1, getFileSize(name)))));
+        accessFile(
+                "allocate space for",
+                name,
+                file -> retryAllocation(
+                        () -> LinuxFileCalls.allocateSpace(file.descriptor(), Math.max(1, getFileSize(name)))));
     }
 
     @Override

@@ -20,7 +20,7 @@ public record StorageContext(
         IndexCache indexCache,
         boolean mayBlock,
         boolean usesPageCache,
- boolean skipsDamage) {
+        boolean skipsDamage) {
     private static final long UNCACHED_INDEX_BYTES = 4 << 20;
 
     public static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
@@ -33,7 +33,8 @@ public record StorageContext(
                 new FileRegistry(volume, reads, new GarbageFiles(loop, volume)),
                 new IndexCache(options.computeIndexCacheBytes()),
                 true,
-                true, false);
+                true,
+                false);
     }
 
     public StorageContext withoutBlocking() {

@@ -19,7 +19,7 @@ public final class MergeScan {
             List<Extent> extents,
             List<Mapping.Data> data,
             List<Mapping.Hole> holes,
- List<Mapping.Unreadable> unreadable) {
+            List<Mapping.Unreadable> unreadable) {
         public long countDataBlocks() {
             return data.stream().mapToLong(Mapping::countBlocks).sum();
         }
@@ -90,7 +90,8 @@ public final class MergeScan {
             if (isData && mapping.countBlocks() > remainingBlockCount) {
                 mapping = mapping.slice(address, address + remainingBlockCount);
             }
-            boolean isListed = isData || !(omitsZeroes || mapping instanceof Mapping.Gap || mapping instanceof Mapping.Unreadable);
+            boolean isListed =
+                    isData || !(omitsZeroes || mapping instanceof Mapping.Gap || mapping instanceof Mapping.Unreadable);
             if (isListed && !addExtent(extents, mapping.endAddress(), !isData, maxExtentCount)) {
                 break;
             }
@@ -100,7 +101,8 @@ public final class MergeScan {
             } else if (mapping instanceof Mapping.Hole hole) {
                 holes.add(hole);
             } else if (mapping instanceof Mapping.Unreadable) {
-                boolean isAdjacent = !unreadable.isEmpty() && unreadable.getLast().endAddress() == address;
+                boolean isAdjacent =
+                        !unreadable.isEmpty() && unreadable.getLast().endAddress() == address;
                 long rangeStartAddress = isAdjacent ? unreadable.removeLast().startAddress() : address;
                 unreadable.add(new Mapping.Unreadable(rangeStartAddress, mapping.endAddress()));
             }

@@ -45,7 +45,8 @@ public final class RunWriter {
 
     /** Adds a segment whose index fails its checksum, so that every read of the range does. Its data counts as one block. */
     public void writeUnreadableRange(long rangeStartAddress, long rangeEndAddress) {
-        ByteBuffer index = Checksums.appendChecksum(ByteBuffer.allocate(2 * Integer.BYTES).putInt(0));
+        ByteBuffer index =
+                Checksums.appendChecksum(ByteBuffer.allocate(2 * Integer.BYTES).putInt(0));
         addFence(rangeStartAddress, rangeEndAddress, index.remaining());
         file.appendBytes(index.putInt(Integer.BYTES, ~index.getInt(Integer.BYTES)));
         blockCount += rangeEndAddress - rangeStartAddress;

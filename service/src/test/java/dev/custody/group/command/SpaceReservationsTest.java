@@ -37,7 +37,8 @@ class SpaceReservationsTest {
 
     @Test
     void acceptsOneOrTwoRequestsThatOverlap() {
-        assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, _) -> senderIndex)).isBetween(1L, 2L);
+        assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, _) -> senderIndex))
+                .isBetween(1L, 2L);
     }
 
     @Test
@@ -49,7 +50,8 @@ class SpaceReservationsTest {
 
     @Test
     void acceptsAtMostTwoRequestsThatArriveInCyclicOrder() {
-        assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, receiverIndex) -> Math.floorMod(senderIndex - receiverIndex, 3)))
+        assertThat(countAcceptedRequests(
+                        Duration.ZERO, (senderIndex, receiverIndex) -> Math.floorMod(senderIndex - receiverIndex, 3)))
                 .isLessThanOrEqualTo(2);
     }
 
@@ -69,7 +71,8 @@ class SpaceReservationsTest {
     private SpaceReservations startNode(NodeId member, IntBinaryOperator computeRank) {
         var loop = new SimulatedEventLoop(scheduler);
         var volume = new InMemoryVolume();
-        volume.setMaxFreeBytes(StorageOptions.SMALL.reservedBytes() + (fullMembers.contains(member) ? 0 : 2 * DELTA_BYTES));
+        volume.setMaxFreeBytes(
+                StorageOptions.SMALL.reservedBytes() + (fullMembers.contains(member) ? 0 : 2 * DELTA_BYTES));
         Network network = fabric.attachNode(
                 member, loop, MEMBERS.stream().map(NodeId::name).toList());
         var reservations = new SpaceReservations(

@@ -12,8 +12,8 @@ import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.StorageOptions;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class InvalidUseTest {

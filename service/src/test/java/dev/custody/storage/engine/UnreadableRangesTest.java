@@ -70,8 +70,11 @@ class UnreadableRangesTest {
                             .as("seed=%d, layerId=%d, address=%d", seed, layerId, address)
                             .isIn(UNREADABLE, expectedVersions.get(layerId).get(address));
                 }
-                unreadableCount += versions.stream().filter(version -> version == UNREADABLE).count();
-                readableCount += versions.stream().filter(version -> version > 0).count();
+                unreadableCount += versions.stream()
+                        .filter(version -> version == UNREADABLE)
+                        .count();
+                readableCount +=
+                        versions.stream().filter(version -> version > 0).count();
             }
         }
         assertThat(unreadableCount).isPositive().isLessThan(readableCount);
@@ -87,9 +90,11 @@ class UnreadableRangesTest {
             for (int count = 0; count < 12; count++) {
                 int blockCount = random.nextInt(1, 12);
                 long address = random.nextInt(ADDRESS_COUNT - blockCount);
-                fixture.write(layerId, random.nextInt(4) == 0
-                        ? TestBlocks.createZeroes(address, address + blockCount)
-                        : TestBlocks.createData(address, blockCount, version++));
+                fixture.write(
+                        layerId,
+                        random.nextInt(4) == 0
+                                ? TestBlocks.createZeroes(address, address + blockCount)
+                                : TestBlocks.createData(address, blockCount, version++));
             }
         }
         fixture.retainLayers(LAYER_IDS.toArray(Long[]::new));
