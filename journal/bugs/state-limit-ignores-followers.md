@@ -6,6 +6,10 @@
 
 **Fix.** Each answer to a heartbeat has its shard's usage and limit. `StateLimits` checks those of all in-sync members.
 
-**Limit.** A standby, and a replica that is rebuilt or moved, accept whatever they are sent, because refusing would cost a copy. The limit is a sixteenth of the heap.
+**The standby.** A spec was also accepted although the peer region's shard was past its limit. From three quarters of the limit, custody reports now carry the usage, and
+`group apply` checks those of all the groups that the shard leads. A report expires after 45 s, so a lost region limits nothing.
 
-**Test.** `StateLimitsTest.limitsStateBySmallestHeapOfReplicas`.
+**Limit.** A standby, and a replica that is rebuilt or moved, still accept whatever they are sent, because refusing would cost a copy. So the limit can be passed by what is applied
+between two reports or during a cut, and by a lost node's replicas. It is a sixteenth of the heap, and a state takes at most seven times its size.
+
+**Tests.** `StateLimitsTest.limitsStateBySmallestHeapOfReplicas` and `limitsSpecsByHeapOfStandbyWhileItReports`.

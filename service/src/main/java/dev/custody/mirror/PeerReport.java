@@ -5,6 +5,7 @@ import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Wire;
+import dev.custody.storage.StateBudget;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param unguardedWriters the clients that could write stale data if the sender, a standby, became active
  * @param stalledNodes the receiver's replicas to which the sender's bulk messages are lost
  * @param maxFreeingDeltaBytes the further data that a standby without space stages for a delta that frees more than that
+ * @param stateUsage that of the fullest shard among the sender's replicas; null while all have ample room
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -44,7 +46,8 @@ public record PeerReport(
         @Wire(21) @Nullable DeltaBacklog backlog,
         @Wire(22) List<String> stalledNodes,
         @Wire(30) List<String> unguardedWriters,
-        @Wire(31) long maxFreeingDeltaBytes) {
+        @Wire(31) long maxFreeingDeltaBytes,
+ @Wire(32) StateBudget.@Nullable Usage stateUsage) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -68,6 +71,6 @@ public record PeerReport(
                 backlog,
                 stalledNodes,
                 unguardedWriters,
-                maxFreeingDeltaBytes);
+                maxFreeingDeltaBytes, stateUsage);
     }
 }

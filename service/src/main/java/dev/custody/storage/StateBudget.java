@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The sizes that the state machines of a shard's replicas report, against their common limit. They are all on the heap. */
 public final class StateBudget {
@@ -17,7 +18,13 @@ public final class StateBudget {
         }
     }
 
+    /** Outlasts the interval of an idle group's reports. A peer that is lost must not limit this region. */
+    private static final long PEER_USAGE_TIMEOUT_MILLIS = 45_000;
+
+    private record PeerUsage(Usage usage, long expiryMillis) {}
+
     private final long limitBytes;
+    private final Map<UUID, PeerUsage> peerUsagesByGroupId = new HashMap<>();
     private final Map<String, Usage> usagesByNodeName = new HashMap<>();
     private final Map<UUID, Long> bytesByGroupId = new HashMap<>();
     private long totalBytes;
@@ -40,6 +47,21 @@ public final class StateBudget {
         Stream<Usage> remoteUsages = members.stream().map(member -> usagesByNodeName.get(member.name()));
         return Stream.concat(Stream.of(getLocalUsage()), remoteUsages.filter(Objects::nonNull))
                 .toList();
+    }
+
+    /** Records the fullest shard among the group's replicas in the peer region; null if all have ample room. */
+    public void recordPeerUsage(UUID groupId, @Nullable Usage usage, long nowMillis) {
+        if (usage == null) {
+            peerUsagesByGroupId.remove(groupId);
+        } else {
+            peerUsagesByGroupId.put(groupId, new PeerUsage(usage, nowMillis + PEER_USAGE_TIMEOUT_MILLIS));
+        }
+    }
+
+    /** Lists those of all groups, because a new group's standby can be placed on the same nodes. */
+    public List<Usage> listPeerUsages(long nowMillis) {
+        peerUsagesByGroupId.values().removeIf(peer -> peer.expiryMillis() <= nowMillis);
+        return peerUsagesByGroupId.values().stream().map(PeerUsage::usage).toList();
     }
 
     public void recordSize(UUID groupId, long byteCount) {

@@ -146,6 +146,22 @@ final class StateLimitsTest {
     }
 
     @Test
+    void limitsSpecsByHeapOfStandbyWhileItReports() {
+        pair.restartRegion(south, node -> node.setMaxStateBytes(1));
+        pair.scheduler.runFor(Duration.ofSeconds(35));
+
+        CommandResult result = changeLabel("x");
+        assertRefused(result);
+        assertThat(result.message()).contains("in south");
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+        assertRefused(changeLabel("x"));
+
+        pair.cutLink();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(changeLabel("x").outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
     void trimsHistoryOnFullShardWithoutRepeatingRequest() {
         pair.restartRegion(north, node -> node.setMaxStateBytes(1));
         GroupReply.Status status = north.awaitStatus(GROUP_NAME);

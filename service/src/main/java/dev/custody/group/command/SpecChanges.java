@@ -132,7 +132,7 @@ public final class SpecChanges {
             return CommandResults.createRefused(creationRefusal, epoch, null);
         }
         if (creationRefusal == null) {
-            Refusal limit = new StateLimits(context).checkNewSpec(spec);
+            Refusal limit = new StateLimits(context).checkAppliedSpec(spec);
             limit = limit != null ? limit : UnmanagedClientCheck.checkCreation(context, request.force());
             if (limit != null) {
                 return CommandResults.createRefused(limit, epoch, null);
@@ -153,7 +153,7 @@ public final class SpecChanges {
         }
         Refusal refusal = context.getRules().checkActive(custody);
         refusal = refusal != null ? refusal : checkDisksKept(getActiveSpec(), spec);
-        refusal = refusal != null ? refusal : new StateLimits(context).checkNewSpec(spec);
+        refusal = refusal != null ? refusal : new StateLimits(context).checkAppliedSpec(spec);
         if (refusal != null) {
             return CommandResults.createRefused(refusal, epoch, null);
         }

@@ -4,6 +4,7 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ScanQueue;
+import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -56,6 +57,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         PeerBranch branch = context.getCommitted().getBranch();
         peerDivergedBytes = report.unmirroredBytes()
                 + (branch.findSnapshot() == null ? 0 : branch.estimateDataBytes(context.getLayers()));
+        new StateLimits(context).recordPeerUsage(report.stateUsage());
         context.setPeerBackupUsage(report.branch().resolveUsage());
         copyTarget.handleOffer(report.branch().offer(), report.record().logIndex());
         copyTarget.inheritHolds(report.branch().resolveUsage().allCopiesHolds());

@@ -5,6 +5,7 @@ import dev.custody.group.delta.DeltaReceiver;
 import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.BranchReport;
@@ -103,7 +104,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 state.getCustody().current().isStandby()
                         ? Stream.ofNullable(state.describeUnguardedWriters()).toList()
                         : List.of(),
-                receiver.computeMaxFreeingDeltaBytes());
+                receiver.computeMaxFreeingDeltaBytes(), new StateLimits(context).findHighUsage());
     }
 
     private long countStagedBytes(GroupState state, Staging staging) {

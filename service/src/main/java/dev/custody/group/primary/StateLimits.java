@@ -8,6 +8,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.RefusalReason;
 import dev.custody.storage.StateBudget;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +37,29 @@ public record StateLimits(PrimaryContext context) {
 
     /** Shortens the request table and the history, which no refusal can bound, once the shard's budget is 3/4 used. */
     public void trimHistory() {
-        if (context.getProposed().getRequests().isWorthTrimming()
-                && listUsages().stream().anyMatch(usage -> !usage.hasRoom(usage.limitBytes() / 4))) {
+        if (context.getProposed().getRequests().isWorthTrimming() && findHighUsage() != null) {
             context.propose(new GroupCommand.TrimHistory());
         }
+    }
+
+    /** Returns the usage with the least room among the in-sync replicas' shards that are 3/4 used, if any. */
+    public StateBudget.@Nullable Usage findHighUsage() {
+        return listUsages().stream()
+                .filter(usage -> !usage.hasRoom(usage.limitBytes() / 4))
+                .min(Comparator.comparingLong(usage -> usage.limitBytes() - usage.totalBytes()))
+                .orElse(null);
+    }
+
+    /** Records the peer's {@link #findHighUsage}. */
+    public void recordPeerUsage(StateBudget.@Nullable Usage usage) {
+        context.getStateBudget().recordPeerUsage(context.getGroupId(), usage, context.getLoop().getMonotonicMillis());
+    }
+
+    /** Like {@link #checkNewSpec}, and checks the peer's shards too, because a standby cannot refuse a spec. */
+    public @Nullable Refusal checkAppliedSpec(GroupSpec spec) {
+        Refusal refusal = checkNewSpec(spec);
+        List<StateBudget.Usage> peerUsages = context.getStateBudget().listPeerUsages(context.getLoop().getMonotonicMillis());
+        return refusal != null ? refusal : checkShardBytes(StateSize.measureSpec(spec), peerUsages, "{peer}");
     }
 
     public @Nullable Refusal checkStandDown() {
@@ -153,12 +173,16 @@ public record StateLimits(PrimaryContext context) {
     }
 
     private @Nullable Refusal checkShardBytes(long addedBytes) {
-        return listUsages().stream()
+        return checkShardBytes(addedBytes, listUsages(), "{local}");
+    }
+
+    private @Nullable Refusal checkShardBytes(long addedBytes, List<StateBudget.Usage> usages, String regionPlaceholder) {
+        return usages.stream()
                 .filter(usage -> !usage.hasRoom(addedBytes))
                 .findFirst()
                 .map(usage -> refuse(
-                        "the specs and backup labels on the shard of {group} in {local} have reached the limit of %d bytes. Next: delete backups or groups, or give the nodes a larger heap"
-                                .formatted(usage.limitBytes())))
+                        "the specs and backup labels on the shard of {group} in %s have reached the limit of %d bytes. Next: delete backups or groups, or give the nodes a larger heap"
+                                .formatted(regionPlaceholder, usage.limitBytes())))
                 .orElse(null);
     }
 
