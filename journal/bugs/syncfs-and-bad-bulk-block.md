@@ -13,3 +13,6 @@ through a fault in the node's own memory, where it is the right answer.
 **A peer's invalid value** that its record's constructor refuses closes that connection (`MessageFuzzTest`). A well-formed message that contradicts the protocol can
 still throw in a handler and halt the node. No fault of the failure model produces one: frames have checksums, other releases are refused, and nodes are trusted.
 Catching it would let a shard go on with half of a change applied. **The primary that ended for an unknown cause** left no log, and was not examined.
+
+**Attempts to reproduce.** With a bit flipped in each bulk file of the standby's primary, a follower caught up and no node halted (`DamagedBulkFileTest`). Without the
+check of an entry that is read from a file, that test halts in `BulkJob`. In the simulator, seven delta chunks with an invalid address, stripe or snapshot halted no node either.

@@ -47,7 +47,7 @@ public record PeerReport(
         @Wire(22) List<String> stalledNodes,
         @Wire(30) List<String> unguardedWriters,
         @Wire(31) long maxFreeingDeltaBytes,
- @Wire(32) StateBudget.@Nullable Usage stateUsage) {
+        @Wire(32) StateBudget.@Nullable Usage stateUsage) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -71,6 +71,7 @@ public record PeerReport(
                 backlog,
                 stalledNodes,
                 unguardedWriters,
-                maxFreeingDeltaBytes, stateUsage);
+                maxFreeingDeltaBytes,
+                stateUsage);
     }
 }

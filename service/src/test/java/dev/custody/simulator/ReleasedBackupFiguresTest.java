@@ -139,7 +139,8 @@ final class ReleasedBackupFiguresTest {
                 null,
                 List.of(),
                 List.of(),
-                0, null);
+                0,
+                null);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

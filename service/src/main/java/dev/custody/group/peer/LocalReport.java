@@ -104,7 +104,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 state.getCustody().current().isStandby()
                         ? Stream.ofNullable(state.describeUnguardedWriters()).toList()
                         : List.of(),
-                receiver.computeMaxFreeingDeltaBytes(), new StateLimits(context).findHighUsage());
+                receiver.computeMaxFreeingDeltaBytes(),
+                new StateLimits(context).findHighUsage());
     }
 
     private long countStagedBytes(GroupState state, Staging staging) {

@@ -52,13 +52,15 @@ public record StateLimits(PrimaryContext context) {
 
     /** Records the peer's {@link #findHighUsage}. */
     public void recordPeerUsage(StateBudget.@Nullable Usage usage) {
-        context.getStateBudget().recordPeerUsage(context.getGroupId(), usage, context.getLoop().getMonotonicMillis());
+        context.getStateBudget()
+                .recordPeerUsage(context.getGroupId(), usage, context.getLoop().getMonotonicMillis());
     }
 
     /** Like {@link #checkNewSpec}, and checks the peer's shards too, because a standby cannot refuse a spec. */
     public @Nullable Refusal checkAppliedSpec(GroupSpec spec) {
         Refusal refusal = checkNewSpec(spec);
-        List<StateBudget.Usage> peerUsages = context.getStateBudget().listPeerUsages(context.getLoop().getMonotonicMillis());
+        List<StateBudget.Usage> peerUsages =
+                context.getStateBudget().listPeerUsages(context.getLoop().getMonotonicMillis());
         return refusal != null ? refusal : checkShardBytes(StateSize.measureSpec(spec), peerUsages, "{peer}");
     }
 
@@ -176,7 +178,8 @@ public record StateLimits(PrimaryContext context) {
         return checkShardBytes(addedBytes, listUsages(), "{local}");
     }
 
-    private @Nullable Refusal checkShardBytes(long addedBytes, List<StateBudget.Usage> usages, String regionPlaceholder) {
+    private @Nullable Refusal checkShardBytes(
+            long addedBytes, List<StateBudget.Usage> usages, String regionPlaceholder) {
         return usages.stream()
                 .filter(usage -> !usage.hasRoom(addedBytes))
                 .findFirst()
