@@ -92,6 +92,8 @@ public sealed interface GroupMessage extends Message {
             @Wire(3) long queryId) implements GroupMessage {}
 
     /**
+     * A member's space for a reservation that it has recorded.
+     *
      * @param unreservedBytes the sender's available space less what other groups had reserved
      * @param isAmple whether all reservations, the requested one included, take at most half of the available space
      */
