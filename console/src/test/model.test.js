@@ -220,6 +220,7 @@ test('reports a plan as done only if both regions have reported their parts as d
     state: 'done',
     group_count: 1,
     plan_group_count: 2,
+    needs_peer_part: false,
     group_count_by_outcome: { done: 1 },
     unprotected_group_count_by_reason: {},
   };
@@ -256,6 +257,8 @@ test('does not report a job as done while the other region may have a part of it
     [deletion, createJobPoll('south', createFullList(20)), 'unconfirmed'],
     [deletion, createJobPoll('south', createFullList(5)), 'done'],
     [deletion, createJobPoll('south', []), 'done'],
+    [{ ...deletion, needs_peer_part: true }, createJobPoll('south', []), 'unconfirmed'],
+    [{ ...deletion, needs_peer_part: true }, createJobPoll('south', [deletion]), 'done'],
     [deletion, createJobPoll('south', [deletion], false), 'done'],
     [{ ...deletion, state: 'incomplete' }, createJobPoll('south', [], false), 'incomplete'],
     [{ ...deletion, action: 'takeover' }, createJobPoll('south', [], false), 'done'],

@@ -9,6 +9,7 @@ import { listIncompleteRegions } from './polls.js';
 
 /** One region's job. @typedef {Schema<'JobList.Summary'> & {region: string, isCurrent: boolean}} JobPart */
 /** @typedef {ReturnType<typeof mergeParts>} Job */
+/** With `needsPeerPart`, it lists every region. @typedef {(submitTimeMillis: number, needsPeerPart: boolean) => string[]} RegionLister */
 
 export const TAKEOVER_SUFFIX = ':takeover';
 export const JOB_LIST_LIMIT = 200;
@@ -67,10 +68,12 @@ export function summarizeJob(job, isCurrent) {
 export function mergeJobLists(polls) {
   return mergeJobs(
     polls.flatMap(({ region, data, isCurrent }) => data?.jobs.map((job) => ({ ...job, region, isCurrent })) ?? []),
-    (submitTimeMillis) =>
+    (submitTimeMillis, needsPeerPart) =>
       listIncompleteRegions(
         polls,
-        ({ jobs }) => jobs.length < JOB_LIST_LIMIT || jobs.some((job) => job.submit_time_millis < submitTimeMillis),
+        ({ jobs }) =>
+          !needsPeerPart &&
+          (jobs.length < JOB_LIST_LIMIT || jobs.some((job) => job.submit_time_millis < submitTimeMillis)),
       ),
   );
 }
@@ -78,7 +81,7 @@ export function mergeJobLists(polls) {
 /**
  * Merges the regions' jobs by request, newest first. A plan's takeovers belong to its resync.
  * @param {JobPart[]} parts
- * @param {(submitTimeMillis: number) => string[]} listUnreportedRegions those whose parts may be absent from `parts`
+ * @param {RegionLister} listUnreportedRegions those whose parts may be absent from `parts`
  */
 export function mergeJobs(parts, listUnreportedRegions) {
   /** @type {Map<string, JobPart[]>} */
@@ -104,7 +107,7 @@ function identifyRequest(part) {
     : { requestId: part.request_id, action: part.action };
 }
 
-/** @param {JobPart[]} allParts of one request @param {(submitTimeMillis: number) => string[]} listUnreportedRegions */
+/** @param {JobPart[]} allParts of one request @param {RegionLister} listUnreportedRegions */
 function mergeParts(allParts, listUnreportedRegions) {
   const parts = allParts.filter((part) => !isPlanTakeover(part));
   const reportedCount = sumBy(parts, (part) => part.group_count);
@@ -117,7 +120,7 @@ function mergeParts(allParts, listUnreportedRegions) {
   const submitTimeMillis = Math.min(...allParts.map((part) => part.submit_time_millis));
   const regions = [...new Set(allParts.map((part) => part.region))];
   const unreportedRegions = TWO_REGION_ACTIONS.includes(allParts[0].action)
-    ? listUnreportedRegions(submitTimeMillis).filter((region) => !regions.includes(region))
+    ? listUnreportedRegions(submitTimeMillis, allParts[0].needs_peer_part).filter((region) => !regions.includes(region))
     : [];
   return {
     ...identifyRequest(allParts[0]),

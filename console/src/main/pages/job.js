@@ -31,7 +31,7 @@ export function JobPage({ session, fleet, route: { id } }) {
   // The regions' request IDs are independent, so each can have used this one for another action.
   const jobs = mergeJobs(
     reports.map(({ job, isCurrent }) => summarizeJob(job, isCurrent)),
-    () => listIncompleteRegions(polls, ({ hasExpired }) => !hasExpired),
+    (_, needsPeerPart) => listIncompleteRegions(polls, ({ hasExpired }) => !needsPeerPart && !hasExpired),
   );
   return h(
     Page,
@@ -111,7 +111,7 @@ function JobContent({ session, fleet, job, reports }) {
       h(
         Notice,
         { tone: 'warning', title: `${region} may have a part of this job.` },
-        'It does not answer, or has deleted that old job, so its results are missing from this page.',
+        'It does not answer, has not received the request, or has deleted that old job, so its results are missing from this page.',
       ),
     ),
     isResync && h(ResyncSummary, { fleet, job, reports, rows: allRows }),

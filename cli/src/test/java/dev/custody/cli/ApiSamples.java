@@ -96,7 +96,8 @@ public final class ApiSamples {
                 JobState.deriveState(outcomes, unprotectedGroups.values()),
                 planGroupCount,
                 unprotectedGroups,
-                null);
+                null,
+                false);
     }
 
     public static JobView.Result createResult(String groupName, Outcome outcome) {

@@ -200,7 +200,10 @@ final class JobRequests {
                     new TreeMap<>(backups.selector()),
                     backups.empty()));
         }
-        GroupSelection groups = requireNonNull(request.groups());
+        return digestGroups(requireNonNull(request.groups()));
+    }
+
+    static String digestGroups(GroupSelection groups) {
         return digestValues(
                 List.of(new TreeSet<>(groups.names()), new TreeMap<>(groups.selector()), groups.split(), groups.all()));
     }

@@ -1,21 +1,33 @@
 package dev.custody.api;
 
 import dev.custody.api.model.Counts;
+import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobList;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.control.jobs.GroupProgress;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
+import dev.custody.control.jobs.JobParameters;
 import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Converts stored jobs to API responses. */
 final class JobViews {
+    /** Each region takes the selected groups for which it has the action's role. */
+    private static final Set<JobAction> ROLE_ACTIONS = Set.of(
+            JobAction.PAUSE_MIRROR,
+            JobAction.RESUME_MIRROR,
+            JobAction.DELETE_GROUP,
+            JobAction.START_DRILL,
+            JobAction.STOP_DRILL);
+
     private JobViews() {}
 
     static JobView describeJob(String regionName, Job job, boolean isDryRun) {
@@ -38,7 +50,8 @@ final class JobViews {
                 deriveState(job),
                 definition.planGroupCount(),
                 mapByGroupName(job, job.unprotectedGroups()),
-                definition.parameters().target().newGroup());
+                definition.parameters().target().newGroup(),
+                needsPeerPart(definition));
     }
 
     static JobList.Summary summarizeJob(Job job) {
@@ -53,7 +66,19 @@ final class JobViews {
                 Counts.countByName(job.groups().stream().map(GroupProgress::getOutcome)),
                 deriveState(job),
                 definition.planGroupCount(),
-                Counts.countByName(job.unprotectedGroups().values().stream()));
+                Counts.countByName(job.unprotectedGroups().values().stream()),
+                needsPeerPart(definition));
+    }
+
+    /** A job that has taken exactly the groups that its request names leaves none to the other region. */
+    private static boolean needsPeerPart(JobDefinition definition) {
+        JobParameters parameters = definition.parameters();
+        if (!ROLE_ACTIONS.contains(parameters.action())) {
+            return parameters.target().allCopies();
+        }
+        List<String> groupNames =
+                definition.groups().stream().map(JobDefinition.Group::name).toList();
+        return !parameters.selectionDigest().equals(JobRequests.digestGroups(GroupSelection.selectNames(groupNames)));
     }
 
     static <T> Map<String, T> mapByGroupName(Job job, Map<Integer, T> valuesByGroupIndex) {

@@ -992,6 +992,7 @@ components:
         state: {$ref: '#/components/schemas/JobState'}
         plan_group_count: {type: [integer, 'null']}
         unprotected_group_count_by_reason: {type: object, additionalProperties: {type: integer}}
+        needs_peer_part: {type: boolean}
     JobState:
       description: >-
         A job is running while a group is queued or running, or has stood down and is not yet protected. It is done if
@@ -1135,6 +1136,9 @@ components:
           type: object
           additionalProperties: {$ref: '#/components/schemas/Reprotection'}
         new_group: {type: [string, 'null'], description: The group that restore_as_group creates}
+        needs_peer_part:
+          description: Whether the request is complete only with a job of the same ID in the other region. False for a plan
+          type: boolean
     JobView.Result:
       type: object
       properties:

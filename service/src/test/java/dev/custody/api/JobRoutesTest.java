@@ -46,6 +46,20 @@ class JobRoutesTest {
         api.region.getGroup("a").split = true;
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            pause_mirror | 'groups': {'all': true}                                    | true
+            pause_mirror | 'groups': {'names': ['b', 'a']}                            | false
+            takeover     | 'groups': {'all': true}                                    | false
+            hold_backup  | 'backups': {'empty': true}, 'target': {'all_copies': true} | true
+            hold_backup  | 'backups': {'empty': true}                                 | false
+            """)
+    void statesWhetherRequestNeedsPartInPeer(String action, String selection, boolean expectsPeerPart) {
+        String request = "{'request_id': 'r1', 'action': '%s', %s}".formatted(action, selection);
+
+        assertThat(api.post("/v1/jobs", request, JobView.class).needsPeerPart()).isEqualTo(expectsPeerPart);
+    }
+
     @Test
     void keepsResolvedGroupsWhenSelectionNoLongerMatches() {
         JobView job = api.post("/v1/jobs", RESYNC.formatted("{'split': true}"), JobView.class);

@@ -21,8 +21,14 @@ import java.util.Set;
  * @param parts not empty; the plan's takeovers, if no region has received its stand-downs
  * @param missingGroupCount the plan's rows that no part stands down, because a region has not received the plan or did not answer
  * @param failures why each region that was asked did not answer, or has deleted its part
+ * @param unsubmittedRegions those that have not received a part that the request needs
  */
-public record RequestJobs(String requestId, List<JobView> parts, int missingGroupCount, Map<String, String> failures) {
+public record RequestJobs(
+        String requestId,
+        List<JobView> parts,
+        int missingGroupCount,
+        Map<String, String> failures,
+        List<String> unsubmittedRegions) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     /** A command sends these to both regions, each of which takes its own groups or backups. */
@@ -57,7 +63,11 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
                 throw answers.createNotFoundError(ApiError.Code.NOT_FOUND, "job " + requestId);
             }
             return new RequestJobs(
-                    requestId, takeovers, requireNonNull(takeovers.getFirst().planGroupCount()), answers.failures());
+                    requestId,
+                    takeovers,
+                    requireNonNull(takeovers.getFirst().planGroupCount()),
+                    answers.failures(),
+                    List.of());
         }
         JobView merged = JobView.mergeJobs(jobs);
         int missingGroupCount = merged.planGroupCount() != null
@@ -73,7 +83,12 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
                         .ifPresent(reason -> failures.put(regionName, reason));
             }
         });
-        return new RequestJobs(requestId, jobs, missingGroupCount, failures);
+        List<String> unsubmittedRegions = answers.responses().entrySet().stream()
+                .filter(answer -> merged.needsPeerPart() && answer.getValue().isEmpty())
+                .map(Map.Entry::getKey)
+                .filter(regionName -> !failures.containsKey(regionName))
+                .toList();
+        return new RequestJobs(requestId, jobs, missingGroupCount, failures, unsubmittedRegions);
     }
 
     /** Returns the jobs that raise the survivors' epochs for the plan with {@code requestId}. */
@@ -103,7 +118,7 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
     }
 
     public RequestJobs withParts(List<JobView> newParts) {
-        return new RequestJobs(requestId, newParts, missingGroupCount, failures);
+        return new RequestJobs(requestId, newParts, missingGroupCount, failures, unsubmittedRegions);
     }
 
     /** Returns whether a region that did not answer may have a part. {@link #missingGroupCount} covers plans. */
@@ -114,7 +129,8 @@ public record RequestJobs(String requestId, List<JobView> parts, int missingGrou
 
     public JobView mergeParts() {
         JobView job = JobView.mergeJobs(parts);
-        return (missingGroupCount > 0 || mayHaveSilentPart()) && job.state() == JobState.DONE
+        return (missingGroupCount > 0 || mayHaveSilentPart() || !unsubmittedRegions.isEmpty())
+                        && job.state() == JobState.DONE
                 ? job.withState(JobState.INCOMPLETE)
                 : job;
     }

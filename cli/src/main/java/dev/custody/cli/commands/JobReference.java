@@ -39,6 +39,10 @@ final class JobReference {
         if (jobs.mayHaveSilentPart()) {
             output.printWarning("the results leave out that region's part of the request");
         }
+        jobs.unsubmittedRegions()
+                .forEach(regionName -> output.printWarning(
+                        "region %s has not received its part of the request; to submit it, repeat the command with --request-id %s"
+                                .formatted(regionName, requestId)));
         if (jobs.missingGroupCount() > 0) {
             output.printWarning("the plan's stand-down of %s %s"
                     .formatted(

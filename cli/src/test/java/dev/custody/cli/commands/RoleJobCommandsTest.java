@@ -5,8 +5,10 @@ import static dev.custody.cli.ApiSamples.createResult;
 import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.Json;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
 import dev.custody.model.CustodyState;
@@ -106,6 +108,20 @@ class RoleJobCommandsTest {
 
         assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
         assertThat(result.parseJson().required("state").asText()).isEqualTo(expectedState);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 4"})
+    void reportsJobAsIncompleteUntilOtherRegionHasItsPart(boolean hasOtherPart, int expectedExitCode) {
+        ObjectNode part = Json.MAPPER.valueToTree(describeJob("south", createResult("scratch", Outcome.DONE)));
+        cluster.south.setHandler("/v1/jobs/" + ApiSamples.REQUEST_ID, _ -> part.put("needs_peer_part", true));
+        cluster.north.setHandler(
+                "/v1/jobs/" + ApiSamples.REQUEST_ID,
+                _ -> hasOtherPart ? describeJob("north") : new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
+
+        FakeCluster.Result result = cluster.runCommand("job", "watch", ApiSamples.REQUEST_ID);
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
     }
 
     @Test

@@ -17,5 +17,6 @@ public record JobList(String region, List<Summary> jobs) {
             Map<String, Integer> groupCountByOutcome,
             JobState state,
             @Nullable Integer planGroupCount,
-            Map<String, Integer> unprotectedGroupCountByReason) {}
+            Map<String, Integer> unprotectedGroupCountByReason,
+            boolean needsPeerPart) {}
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param planGroupCount the number of rows of the whole plan, in both regions; null unless the job applies a plan
  * @param unprotectedGroups the groups that the job has stood down and that have not been protected since, with the reason
  * @param newGroup the group that a restore creates
+ * @param needsPeerPart whether the request is complete only with a job of the same ID in the other region
  */
 public record JobView(
         String requestId,
@@ -35,7 +36,8 @@ public record JobView(
         JobState state,
         @Nullable Integer planGroupCount,
         Map<String, Reprotection> unprotectedGroups,
-        @Nullable String newGroup) {
+        @Nullable String newGroup,
+        boolean needsPeerPart) {
     /** Returns one request's jobs in both regions as one. A job without groups is left out. */
     public static JobView mergeJobs(List<JobView> jobs) {
         List<JobView> usedJobs =
@@ -84,7 +86,8 @@ public record JobView(
                 newState,
                 planGroupCount,
                 unprotectedGroups,
-                newGroup);
+                newGroup,
+                needsPeerPart);
     }
 
     private JobView withResults(String newRegion, List<Result> newResults, Map<String, Reprotection> unprotected) {
@@ -103,7 +106,8 @@ public record JobView(
                 JobState.deriveState(outcomes, unprotected.values()),
                 planGroupCount,
                 unprotected,
-                newGroup);
+                newGroup,
+                needsPeerPart);
     }
 
     /** {@code epoch} is the local epoch after the command or, until then, at submission; null if it is unknown. {@code downtimeSeconds} is set when a failover is done. */
