@@ -47,9 +47,10 @@ final class BackgroundResolver implements InetAddressResolver {
         return addresses.stream();
     }
 
+    /** The JDK then uses the address as the name. ZooKeeper's client asks at each connection attempt, and needs no name. */
     @Override
     public String lookupByAddress(byte[] address) throws UnknownHostException {
-        return systemResolver.lookupByAddress(address);
+        throw new UnknownHostException("reverse lookups are disabled");
     }
 
     private List<InetAddress> storeAddresses(String host, LookupPolicy policy) throws UnknownHostException {

@@ -63,6 +63,14 @@ final class BackgroundResolverTest {
     }
 
     @Test
+    void sendsNoReverseQuery() {
+        assertThatExceptionOfType(UnknownHostException.class)
+                .isThrownBy(
+                        () -> resolver.lookupByAddress(OLD_ADDRESSES.getFirst().getAddress()));
+        assertThat(server.queryCount).hasValue(0);
+    }
+
+    @Test
     void isTheProviderThatTheJdkLoads() {
         assertThat(ServiceLoader.load(InetAddressResolverProvider.class).findFirst())
                 .containsInstanceOf(BackgroundResolver.Provider.class);
@@ -89,7 +97,8 @@ final class BackgroundResolverTest {
 
         @Override
         public String lookupByAddress(byte[] address) {
-            throw new UnsupportedOperationException();
+            queryCount.incrementAndGet();
+            return "north-1";
         }
     }
 }
