@@ -14,6 +14,8 @@ expects, and a reservation that is not renewed ends after 20 s.
 
 **A second round.** An independent, model-run test started 48 resyncs of 12 MiB with 294 MiB available. The 24 accepted ones fitted by their blocks, but four stayed
 `standby_full`. A reservation now includes indexes, and an eighth more, up to 128 MiB, for the log and rewrites (`reservesOverheadOfEarlierResync`).
+A later tester saw one resync of 200 MiB stall with 202 MiB available, because that overhead counted only against other resyncs. It now counts in a resync's
+own check and its dry run too (`refusesResyncThatFitsOnlyWithoutItsOverhead`).
 
 **A third round.** The same tester saw by reading that three requests which reach three members in cyclic order each fit on another pair, so all were accepted.
 Unless two members are at most half reserved, the primary now waits for every member, and repeats a request that fits on only two. The last request to be repeated sees the others on

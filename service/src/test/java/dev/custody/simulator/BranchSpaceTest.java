@@ -119,10 +119,20 @@ final class BranchSpaceTest {
                 .hasSize(expectedCount);
     }
 
-    /** The blocks of both deltas would fit, but not the indexes and the log of the first. */
+    /** The blocks and their indexes would fit, but not the padding of bulk files and the log. */
+    @Test
+    void refusesResyncThatFitsOnlyWithoutItsOverhead() {
+        splitGroupsOfTwoPrimaries(StorageOptions.SMALL.reservedBytes() + BRANCH_BYTES + BRANCH_BYTES / 16);
+
+        CommandResult result = north.runJob(OTHER_NAME, JobAction.RESYNC, false, JobTarget.NONE);
+
+        assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.INSUFFICIENT_SPACE);
+    }
+
+    /** Both deltas would fit with the overhead of the second, but not with the indexes and the log of the first too. */
     @Test
     void reservesOverheadOfEarlierResync() {
-        splitGroupsOfTwoPrimaries(StorageOptions.SMALL.reservedBytes() + 2 * BRANCH_BYTES + BRANCH_BYTES / 16);
+        splitGroupsOfTwoPrimaries(StorageOptions.SMALL.reservedBytes() + 2 * BRANCH_BYTES + BRANCH_BYTES / 5);
 
         completeJob(north, JobAction.RESYNC, JobTarget.NONE);
         CommandResult result = north.runJob(OTHER_NAME, JobAction.RESYNC, false, JobTarget.NONE);

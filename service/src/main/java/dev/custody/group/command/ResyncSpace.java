@@ -47,7 +47,7 @@ final class ResyncSpace {
                 context.getGroupId(),
                 context.listInSyncMembers(),
                 addOverhead(requiredBytes),
-                requiredBytes + Math.ceilDiv(requiredBytes, INDEX_SPACE_DIVISOR - 1) - countDiscardableBytes(size),
+                addOverhead(requiredBytes) - countDiscardableBytes(size),
                 unreservedBytes -> {
                     callback.accept(
                             unreservedBytes == Long.MAX_VALUE
@@ -80,6 +80,14 @@ final class ResyncSpace {
                 + Math.min(dataBytes / REWRITE_SPACE_DIVISOR, MAX_REWRITE_BYTES);
     }
 
+    /** The inverse of {@link #addOverhead}, up to rounding. */
+    private static long removeOverhead(long byteCount) {
+        double indexedRatio = 1 + 1.0 / INDEX_SPACE_DIVISOR;
+        return (long) Math.max(
+                byteCount / (indexedRatio + 1.0 / REWRITE_SPACE_DIVISOR),
+                (byteCount - MAX_REWRITE_BYTES) / indexedRatio);
+    }
+
     private static long countRemainingBytes(GroupState state) {
         PeerBranch branch = state.getBranch();
         long stagedBytes = branch.awaitsAdoption()
@@ -89,8 +97,7 @@ final class ResyncSpace {
     }
 
     private long computeUsableBytes(ResyncSize size, long unreservedBytes) {
-        long byteCount = unreservedBytes + countDiscardableBytes(size);
-        return Math.max(0, byteCount - byteCount / INDEX_SPACE_DIVISOR);
+        return removeOverhead(Math.max(0, unreservedBytes + countDiscardableBytes(size)));
     }
 
     /** Branches count as free, except the one that the resync adopts, because its chunks displace them. */
