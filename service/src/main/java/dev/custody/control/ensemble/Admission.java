@@ -4,6 +4,7 @@ import dev.custody.control.ensemble.MemberReport.Phase;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,8 @@ sealed interface Admission {
     /** Two members of every quorum have reported, so the newest history has every commit even if one disk is old. */
     record Elect(History newest) implements Admission {}
 
-    /** Like {@link Elect}, but on an operator's order, among the members that remain. */
-    record Recover(History newest) implements Admission {}
+    /** Like {@link Elect}, but on an operator's order, among the members that remain. {@code nextEpoch} starts a new generation. */
+    record Recover(History newest, long nextEpoch) implements Admission {}
 
     default @Nullable String findWaitReason() {
         return this instanceof Wait(String reason) ? reason : null;
@@ -43,10 +44,6 @@ sealed interface Admission {
                 >= ensemble.getQuorumSize()) {
             return new Join();
         }
-        String conflict = describeConflict(reports);
-        if (conflict != null) {
-            return new Wait(conflict);
-        }
         List<MemberReport> electing =
                 reports.stream().filter(report -> report.history() != null).toList();
         List<List<String>> orders = reports.stream()
@@ -54,6 +51,11 @@ sealed interface Admission {
                 .filter(Objects::nonNull)
                 .map(MemberReport.Recovery::excludedMembers)
                 .toList();
+        String conflict =
+                describeConflict(reports, orders.isEmpty() ? Comparator.naturalOrder() : History.RECOVERY_ORDER);
+        if (conflict != null) {
+            return new Wait(conflict);
+        }
         List<String> awaitedNames = ensemble.listNames().stream()
                 .filter(name ->
                         electing.stream().noneMatch(report -> report.name().equals(name)))
@@ -69,7 +71,7 @@ sealed interface Admission {
         long nonEmptyCount =
                 histories.stream().filter(history -> !history.isEmpty()).count();
         if (!orders.isEmpty() && awaitedNames.isEmpty()) {
-            return new Recover(newest);
+            return new Recover(Collections.max(histories, History.RECOVERY_ORDER), newest.getNextGenerationEpoch());
         } else if (electing.size() >= ensemble.getComparisonSize() && nonEmptyCount >= ensemble.getQuorumSize()) {
             return new Elect(newest);
         } else if (!awaitedNames.isEmpty()) {
@@ -105,7 +107,7 @@ sealed interface Admission {
     }
 
     /** Returns why these members must hold no election, even on an operator's order, or null if they may. */
-    static @Nullable String describeConflict(Collection<MemberReport> reports) {
+    static @Nullable String describeConflict(Collection<MemberReport> reports, Comparator<History> order) {
         List<String> outdatedNames = reports.stream()
                 .filter(report -> !report.isCompatible())
                 .map(MemberReport::name)
@@ -118,19 +120,19 @@ sealed interface Admission {
         return namesByRegion.size() > 1
                 ? "the members' data directories belong to different regions, by region_id: %s; stop the members that have an outdated one"
                         .formatted(namesByRegion)
-                : describeRecoveryConflict(reports);
+                : describeRecoveryConflict(reports, order);
     }
 
     /** Nothing orders two recoveries of which neither knew the other. Even a majority may include an old disk. */
-    private static @Nullable String describeRecoveryConflict(Collection<MemberReport> reports) {
+    private static @Nullable String describeRecoveryConflict(
+            Collection<MemberReport> reports, Comparator<History> order) {
         Map<String, History> historiesByName = new TreeMap<>();
         for (MemberReport report : reports) {
             if (report.history() != null) {
                 historiesByName.put(report.name(), report.history());
             }
         }
-        History newest =
-                historiesByName.values().stream().max(History::compareTo).orElse(History.NONE);
+        History newest = historiesByName.values().stream().max(order).orElse(History.NONE);
         if (historiesByName.values().stream().allMatch(newest::includesRecoveriesOf)) {
             return null;
         }

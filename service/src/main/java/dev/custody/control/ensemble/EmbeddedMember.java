@@ -174,11 +174,15 @@ public final class EmbeddedMember implements Closeable {
                     discardSupersededGeneration(newest);
                     return newest;
                 }
-                case Admission.Recover(History newest) -> {
+                case Admission.Recover(History newest, long nextEpoch) -> {
                     LOG.warn("recovering ZooKeeper on an operator's order from {}", newest);
                     discardSupersededGeneration(newest);
+                    // ZooKeeper would elect this member for its epoch, although it lacks transactions.
+                    if (storedHistory.compareTo(newest) > 0) {
+                        directory.setDatabaseAside();
+                    }
                     directory.initializeDatabase();
-                    directory.raiseAcceptedEpoch(newest.getNextGenerationEpoch());
+                    directory.raiseAcceptedEpoch(nextEpoch);
                     return newest;
                 }
                 case Admission.Wait(String reason) -> {

@@ -17,6 +17,13 @@ public record History(
     static final History NONE = new History(-1, -1);
     static final History UNREACHABLE = new History(Long.MAX_VALUE, Long.MAX_VALUE);
 
+    /**
+     * A member that has lost its log keeps its epoch. An ordinary election hears a second member of that epoch, but a forced
+     * recovery may not, so it goes by the last transaction.
+     */
+    static final Comparator<History> RECOVERY_ORDER =
+            Comparator.comparingLong(History::zxid).thenComparingLong(History::epoch);
+
     /** A forced recovery starts a new generation of epochs, so that it never reuses a zxid of an excluded member. */
     private static final int GENERATION_SHIFT = 16;
 

@@ -35,6 +35,8 @@ record MemberDirectory(Path path) {
             LoadedDatabase database = loadDatabase();
             long zxid = database.zxid();
             if (zxid < 0) {
+                // Epoch files that have outlived their database would give an empty one their epoch.
+                setDatabaseAside();
                 return History.NONE;
             }
             resetUnacceptedEpoch(ZxidUtils.getEpochFromZxid(zxid));

@@ -23,7 +23,7 @@ public record RecoveryPlan(boolean feasible, List<String> lostMembers, String me
                     lostMembers,
                     "region %s has a ZooKeeper quorum, and needs no recovery".formatted(ensemble.region()));
         }
-        String conflict = Admission.describeConflict(reports);
+        String conflict = Admission.describeConflict(reports, History.RECOVERY_ORDER);
         if (conflict != null) {
             return new RecoveryPlan(false, lostMembers, conflict);
         }
@@ -44,7 +44,7 @@ public record RecoveryPlan(boolean feasible, List<String> lostMembers, String me
     private static String describeRisk(Ensemble ensemble, List<MemberReport> reports) {
         List<MemberReport> holders = reports.stream()
                 .filter(report -> !getHistory(report).isEmpty())
-                .sorted(Comparator.comparing(RecoveryPlan::getHistory))
+                .sorted(Comparator.comparing(RecoveryPlan::getHistory, History.RECOVERY_ORDER))
                 .toList();
         if (holders.isEmpty()) {
             return "no member that answers has data: region %s starts anew, unpaired and without groups, and nodes that hold its earlier data refuse to start"

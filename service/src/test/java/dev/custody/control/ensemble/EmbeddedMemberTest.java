@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** In every test, members a and b have committed /data/second while c was down, and then all have stopped. */
@@ -118,6 +119,26 @@ class EmbeddedMemberTest extends EnsembleFixture {
         ensemble.startMembers("a", "b", "c");
 
         assertAllMembersHold("first", "third");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'{log,snapshot}.[1-9]*', 9", "'{log,snapshot}.*', 9", "'{log,snapshot}.[1-9]*', 65537"})
+    void recoversFromIntactMemberAlthoughOneWithoutLogHasHigherEpoch(String lostFiles, String epoch) throws Exception {
+        Path database = ensemble.getDirectory("b").resolve("version-2");
+        try (var files = Files.newDirectoryStream(database, lostFiles)) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        }
+        Files.writeString(database.resolve("acceptedEpoch"), epoch);
+        Files.writeString(database.resolve("currentEpoch"), epoch);
+        ensemble.startMembers("b", "c");
+
+        ensemble.getMember("c").orderRecovery(List.of("a"));
+
+        ensemble.awaitServing();
+        createZnode("b", "third");
+        assertThat(listZnodes("c")).containsExactlyInAnyOrder("first", "third");
     }
 
     @Test
