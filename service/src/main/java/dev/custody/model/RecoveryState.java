@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation the number of the latest {@code region recover} that the placement accounts for
  * @param phase what the next log comparison must do
- * @param acceptedPosition the end of the log from which an operator agreed to continue, until two members hold it
+ * @param acceptedPosition the end of the log from which a recovery continues, until two members hold it
  * @param gaps the latest log comparisons, oldest first
  * @param keptTerms the term of each node whose copy is kept, because it may be the only holder of committed entries
  * @param abandonedTerms for each node, the term below which an operator has given up its entries

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -58,15 +59,19 @@ public final class GroupRecovery {
 
     /** Lists the in-sync members whose incomplete copies stall a log comparison. {@code reports} are those of all members. */
     public static List<String> listEmptiedMembers(Placement placement, Map<String, CopyReport> reports) {
-        List<String> emptiedNames = reports.values().stream()
-                .filter(copy -> !Placements.isInSyncCopy(placement, copy.log()))
-                .map(copy -> copy.node().name())
-                .toList();
-        boolean isStalled = placement.recovery().acceptedPosition() == null
-                && reports.values().stream()
-                        .noneMatch(copy -> placement.inSync().contains(copy.node()))
-                && reports.size() - emptiedNames.size() < Placements.MIN_COPY_COUNT;
+        Collection<CopyReport> copies = reports.values();
+        boolean hasRunningMember = copies.stream().anyMatch(copy -> placement.inSync().contains(copy.node()));
+        if (placement.recovery().acceptedPosition() != null) {
+            boolean isStalled = !hasRunningMember && copies.stream().noneMatch(copy -> Placements.hasAcceptedPosition(placement, copy.log()));
+            return isStalled ? listNames(copies, copy -> !copy.log().complete()) : List.of();
+        }
+        List<String> emptiedNames = listNames(copies, copy -> !Placements.isInSyncCopy(placement, copy.log()));
+        boolean isStalled = !hasRunningMember && reports.size() - emptiedNames.size() < Placements.MIN_COPY_COUNT;
         return isStalled ? emptiedNames : List.of();
+    }
+
+    private static List<String> listNames(Collection<CopyReport> copies, Predicate<CopyReport> filter) {
+        return copies.stream().filter(filter).map(copy -> copy.node().name()).toList();
     }
 
     public boolean isApplicable() {
@@ -169,9 +174,10 @@ public final class GroupRecovery {
                     survivors);
             return new Plan.Accepted(proposal, false, message.formatted(placement.groupName(), intactMembers));
         }
-        String newestName = findNewestCopy(copies).node().name();
+        CopyReport newest = findNewestCopy(copies);
+        String newestName = newest.node().name();
         Placement proposal = Placements.replaceTerm(
-                placement.withRecovery(recovery.withPhase(Phase.GROUP_RECOVERED)),
+                placement.withRecovery(recovery.withPhase(Phase.GROUP_RECOVERED).withAcceptedPosition(newest.log().getLastPosition())),
                 chooseTerm(copies),
                 placement.primary(),
                 Placements.createUnverifiedMembers(appendName(members, newestName)));

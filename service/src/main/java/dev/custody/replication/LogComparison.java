@@ -156,7 +156,7 @@ final class LogComparison {
         boolean enough = acceptedPosition == null
                 ? inSyncCount >= Math.min(Placements.MIN_COPY_COUNT, participants.size())
                 : candidates.values().stream()
-                        .anyMatch(copy -> !acceptedPosition.isAfter(copy.log().getLastPosition()));
+                        .anyMatch(copy -> Placements.hasAcceptedPosition(placement, copy.log()));
         if (!enough && !stallLogged && !isNewGroup()) {
             stallLogged = true;
             LOG.error(
@@ -223,9 +223,12 @@ final class LogComparison {
                         .map(name -> name.equals(winner.name()) ? winner : NodeId.createUnverified(name))
                         .toList();
         long term = Placements.chooseResumedTerm(placement, highestTerm, winner);
-        RecoveryState recovery = placement
-                .recovery()
-                .recordComparison(winner.name(), replica.getCopy().getLastPosition(), term);
+        LogPosition lastPosition = replica.getCopy().getLastPosition();
+        RecoveryState recovery = placement.recovery().recordComparison(winner.name(), lastPosition, term);
+        if (placement.recovery().awaitsAllNodes()) {
+            // The other members may have left the in-sync set in a change that the region recovery lost.
+            recovery = recovery.withAcceptedPosition(lastPosition);
+        }
         replica.proposePlacement(Placements.replaceTerm(placement.withRecovery(recovery), term, winner, inSync));
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.LogReport;
@@ -56,10 +57,16 @@ final class Placements {
 
     /**
      * Returns whether a participant's copy holds every committed entry, unless its disk was rolled back. An accepted loss
-     * of data makes outdated copies participants, so those count only with an entry of a later term.
+     * of data makes outdated copies participants, so those count only with an entry of a later term. So can a region recovery.
      */
     static boolean isInSyncCopy(Placement placement, LogReport report) {
-        return report.complete() && report.lastTerm() >= placement.recoveryTerm();
+        return report.complete() && report.lastTerm() >= placement.recoveryTerm() && hasAcceptedPosition(placement, report);
+    }
+
+    /** Returns whether the copy reaches the end of the log from which a recovery continues. It is true without such a log. */
+    static boolean hasAcceptedPosition(Placement placement, LogReport report) {
+        LogPosition acceptedPosition = placement.recovery().acceptedPosition();
+        return acceptedPosition == null || !acceptedPosition.isAfter(report.getLastPosition());
     }
 
     static long raiseToGeneration(Placement placement, long term) {

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What {@code region recover}, {@code group recover} and old media do to copies that they pass over. */
 class RecoveryTest extends GroupFixture {
@@ -199,6 +201,29 @@ class RecoveryTest extends GroupFixture {
         assertGroupStallsForSeconds(50);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void doesNotCountMembersThatARegionRecoveryHasShownToBeOutdated(boolean recoversGroup, boolean awaitsTerm) {
+        stopOnlyCurrentMemberAfterRegionRecovery(recoversGroup, awaitsTerm);
+
+        assertThat(region.planRecovery(groupId, Set.of("n3"), false))
+                .isInstanceOfSatisfying(
+                        Plan.Refused.class, plan -> assertThat(plan.message()).contains("no in-sync copy"));
+
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+        assertGroupStallsForSeconds(50);
+    }
+
+    @Test
+    void resumesWhenOnlyCurrentMemberRestartsAfterRegionRecovery() {
+        stopOnlyCurrentMemberAfterRegionRecovery(false, true);
+
+        startNodes("n3");
+
+        assertGroupConvergesWith(8);
+    }
+
     @Test
     void refusesToCountEmptiedMemberAsCopy() {
         cutPower("n1", "n2", "n3");
@@ -222,6 +247,23 @@ class RecoveryTest extends GroupFixture {
         region.waitForConvergence();
         region.commitWrites(groupId, 5);
         return catalogBackup;
+    }
+
+    /** n1 and n2 are members again, and lack five writes. With {@code awaitsTerm}, n3 stops just after it has won. */
+    private void stopOnlyCurrentMemberAfterRegionRecovery(boolean recoversGroup, boolean awaitsTerm) {
+        List<Placement> catalogBackup = moveToSpareNodes();
+        cutPower("n3", "n4", "n5");
+        region.getCatalog().recoverRegion(catalogBackup);
+        startNodes("n1", "n2", "n3");
+        if (recoversGroup) {
+            recoverGroup(Set.of("n4", "n5"), false);
+        } else {
+            startNodes("n4", "n5");
+        }
+        if (awaitsTerm) {
+            region.waitUntil("n3 has won", () -> getPlacement().inSync().contains(region.getNode("n3").getNodeId()));
+        }
+        cutPower("n3", "n4", "n5");
     }
 
     private void resumeFromTwoRolledBackDisks() {

@@ -1,0 +1,10 @@
+# `group recover` counted members that a region recovery had shown to be outdated
+
+- **Found by** an independent, model-run tester of recoveries.
+- **Symptom.** A region recovery restored an in-sync set with two outdated members. The third won the comparison, and died before they had caught up.
+  `group recover` then continued from the two, said "loses nothing", and lost 400 MiB of acknowledged writes.
+- **Cause.** The comparison ended the recovery's phase, and the outdated copies were still marked complete.
+- **Fix.** A recovery that may have lost no data now records the end of the newest log too, as one that accepts a loss did. Until two members hold it, a shorter copy counts
+  neither for `group recover` nor for another comparison. The status names an emptied member that stalls such a comparison.
+- **Cost.** In that interval, a member that lacks only entries which were never committed does not count either, so losing the winner needs `--accept-data-loss`.
+- **Tests.** `RecoveryTest`: `doesNotCountMembersThatARegionRecoveryHasShownToBeOutdated`, `resumesWhenOnlyCurrentMemberRestartsAfterRegionRecovery`.
