@@ -22,5 +22,8 @@
 - **Limit.** Groups that stall more than 5 s apart, each between an admission and its request's answer, halve the rest each time: four such events block a request of 4 MiB.
   Until it stalls, such a group cannot be told from a healthy one, so no bounded budget can serve one and refuse the other.
   `HeldGroupsTest.servesAHealthyGroupBesideFiftyThatStallAfterTheirAdmission` is expected to fail.
+- **Open.** Groups have no order among each other. With 40 healthy groups of one shard, each repeating requests of 4 KiB to 8 MiB on six connections, those of 8 MiB waited
+  for up to the whole run of 30 s, before and after the third fix. That fix raised the p99 of the 4 MiB requests from 4 or 5 s to 9 or 11 s (two runs each, on a shared machine).
+  Not tried: letting the oldest request go first if only recent admissions keep it out. `MemoryBudgetTest.servesALargeRequestWhileManyGroupsRepeatSmallerOnes` is expected to fail.
 - **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`;
   `keepsHalfOfTheFreeMemoryUntilAdmittedRequestsAreOverdue`; `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.

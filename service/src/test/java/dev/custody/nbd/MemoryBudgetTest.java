@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class MemoryBudgetTest {
     private static final long MIB = 1 << 20;
@@ -238,6 +239,22 @@ final class MemoryBudgetTest {
         budget.releaseBytes(clients.get(1), 5 * MIB);
 
         assertThat(clients.get(3).retryCount).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(value = "groups have no order, so smaller requests of other groups take all memory that is released", withExceptions = AssertionError.class)
+    void servesALargeRequestWhileManyGroupsRepeatSmallerOnes() {
+        List<RecordingClient> holders = Stream.generate(RecordingClient::new).limit(37).toList();
+        holders.forEach(holder -> budget.tryReserve(holder, 4 * MIB));
+        boolean isServed = budget.tryReserve(clients.getFirst(), 16 * MIB);
+
+        for (RecordingClient holder : holders) {
+            budget.releaseBytes(holder, 4 * MIB);
+            isServed = isServed || budget.tryReserve(clients.getFirst(), 16 * MIB);
+            budget.tryReserve(holder, 4 * MIB);
+        }
+
+        assertThat(isServed).isTrue();
     }
 
     /** Returns how many requests of 1 MiB the client may start. */
