@@ -74,6 +74,7 @@ final class GroupCreator {
     private void placeGroups(List<String> names) {
         while (!listUnplaced(names).isEmpty()) {
             caches.synchronizeAll();
+            checkRecoveryEnded();
             LoadTable loads = createLoadTable();
             List<String> unplaced = listUnplaced(names);
             for (int start = 0; start < unplaced.size(); start += GROUPS_PER_TRANSACTION) {
@@ -86,6 +87,23 @@ final class GroupCreator {
                 }
             }
             StoreClient.awaitResult(caches.placements().synchronizeValues());
+        }
+    }
+
+    /**
+     * A new group does not wait for a silent node, which may hold a group of that name that a region recovery lost. Once any
+     * group has resumed, every storage node has answered or was named as lost.
+     */
+    private void checkRecoveryEnded() {
+        List<Placement> startedGroups = caches.placements().getValues().values().stream()
+                .filter(placement -> placement.term() > 0)
+                .toList();
+        if (!startedGroups.isEmpty()
+                && startedGroups.stream()
+                        .allMatch(placement -> placement.recovery().awaitsAllNodes())) {
+            throw RegionException.createRefusal(
+                    "region %s was recovered, and creates no group until all its storage nodes have answered; start them, or name them in `custody group recover --all --lost`"
+                            .formatted(caches.getRegionState().name()));
         }
     }
 

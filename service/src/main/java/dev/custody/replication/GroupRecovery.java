@@ -60,9 +60,11 @@ public final class GroupRecovery {
     /** Lists the in-sync members whose incomplete copies stall a log comparison. {@code reports} are those of all members. */
     public static List<String> listEmptiedMembers(Placement placement, Map<String, CopyReport> reports) {
         Collection<CopyReport> copies = reports.values();
-        boolean hasRunningMember = copies.stream().anyMatch(copy -> placement.inSync().contains(copy.node()));
+        boolean hasRunningMember =
+                copies.stream().anyMatch(copy -> placement.inSync().contains(copy.node()));
         if (placement.recovery().acceptedPosition() != null) {
-            boolean isStalled = !hasRunningMember && copies.stream().noneMatch(copy -> Placements.hasAcceptedPosition(placement, copy.log()));
+            boolean isStalled = !hasRunningMember
+                    && copies.stream().noneMatch(copy -> Placements.hasAcceptedPosition(placement, copy.log()));
             return isStalled ? listNames(copies, copy -> !copy.log().complete()) : List.of();
         }
         List<String> emptiedNames = listNames(copies, copy -> !Placements.isInSyncCopy(placement, copy.log()));
@@ -177,7 +179,8 @@ public final class GroupRecovery {
         CopyReport newest = findNewestCopy(copies);
         String newestName = newest.node().name();
         Placement proposal = Placements.replaceTerm(
-                placement.withRecovery(recovery.withPhase(Phase.GROUP_RECOVERED).withAcceptedPosition(newest.log().getLastPosition())),
+                placement.withRecovery(recovery.withPhase(Phase.GROUP_RECOVERED)
+                        .withAcceptedPosition(newest.log().getLastPosition())),
                 chooseTerm(copies),
                 placement.primary(),
                 Placements.createUnverifiedMembers(appendName(members, newestName)));

@@ -155,8 +155,7 @@ final class LogComparison {
         long inSyncCount = countInSyncCopies(candidates.values());
         boolean enough = acceptedPosition == null
                 ? inSyncCount >= Math.min(Placements.MIN_COPY_COUNT, participants.size())
-                : candidates.values().stream()
-                        .anyMatch(copy -> Placements.hasAcceptedPosition(placement, copy.log()));
+                : candidates.values().stream().anyMatch(copy -> Placements.hasAcceptedPosition(placement, copy.log()));
         if (!enough && !stallLogged && !isNewGroup()) {
             stallLogged = true;
             LOG.error(

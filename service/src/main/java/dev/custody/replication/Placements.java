@@ -60,7 +60,9 @@ final class Placements {
      * of data makes outdated copies participants, so those count only with an entry of a later term. So can a region recovery.
      */
     static boolean isInSyncCopy(Placement placement, LogReport report) {
-        return report.complete() && report.lastTerm() >= placement.recoveryTerm() && hasAcceptedPosition(placement, report);
+        return report.complete()
+                && report.lastTerm() >= placement.recoveryTerm()
+                && hasAcceptedPosition(placement, report);
     }
 
     /** Returns whether the copy reaches the end of the log from which a recovery continues. It is true without such a log. */

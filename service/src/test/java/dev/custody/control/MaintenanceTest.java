@@ -9,6 +9,7 @@ import dev.custody.control.ensemble.TestEnsemble;
 import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
+import dev.custody.model.RecoveryState;
 import dev.custody.replication.CopyReport;
 import dev.custody.replication.GroupRecovery;
 import dev.custody.replication.ReplicationMessage.LogReport;
@@ -145,8 +146,29 @@ class MaintenanceTest {
         Placement fenced = node.findPlacement(GROUP_NAME);
         assertThat(fenced.term()).isGreaterThan(original.term() + Integer.MAX_VALUE);
         assertThat(fenced.inSync()).hasSize(3).noneMatch(NodeId::namesBoot);
+        resumeGroup(node);
         node.createGroups(List.of("later")).join();
         assertThat(node.findPlacement("later").recovery().generation()).isEqualTo(1);
+    }
+
+    @Test
+    void placesNoGroupWhileRegionRecoveryAwaitsStorageNodes() throws IOException, InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        createLedGroup(node);
+        region.recoverStore();
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> node.findPlacement(GROUP_NAME).recovery().awaitsAllNodes());
+
+        assertThatThrownBy(() -> node.createGroups(List.of("forgotten")).join())
+                .hasMessageContaining("group recover --all");
+
+        assertThat(node.findPlacement("forgotten")).isNull();
+        assertThat(node.createGroups(List.of(GROUP_NAME))).isCompleted();
+    }
+
+    private void resumeGroup(ZooKeeperRegion node) {
+        Placement placement = node.findPlacement(GROUP_NAME);
+        storePlacement(node, placement.withRecovery(placement.recovery().withPhase(RecoveryState.Phase.NORMAL)));
     }
 
     @Test

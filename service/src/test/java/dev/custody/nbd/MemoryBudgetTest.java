@@ -242,9 +242,12 @@ final class MemoryBudgetTest {
     }
 
     @Test
-    @ExpectedToFail(value = "groups have no order, so smaller requests of other groups take all memory that is released", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "groups have no order, so smaller requests of other groups take all memory that is released",
+            withExceptions = AssertionError.class)
     void servesALargeRequestWhileManyGroupsRepeatSmallerOnes() {
-        List<RecordingClient> holders = Stream.generate(RecordingClient::new).limit(37).toList();
+        List<RecordingClient> holders =
+                Stream.generate(RecordingClient::new).limit(37).toList();
         holders.forEach(holder -> budget.tryReserve(holder, 4 * MIB));
         boolean isServed = budget.tryReserve(clients.getFirst(), 16 * MIB);
 

@@ -261,7 +261,9 @@ class RecoveryTest extends GroupFixture {
             startNodes("n4", "n5");
         }
         if (awaitsTerm) {
-            region.waitUntil("n3 has won", () -> getPlacement().inSync().contains(region.getNode("n3").getNodeId()));
+            region.waitUntil(
+                    "n3 has won",
+                    () -> getPlacement().inSync().contains(region.getNode("n3").getNodeId()));
         }
         cutPower("n3", "n4", "n5");
     }
