@@ -4,5 +4,6 @@
 - **Cause.** The receiver judged its space and limits only when it got the offer.
 - **Fix.** While a dry run waits, the sender's reports ask for the receiver's free space and the largest spec that it would accept. The sender compares the backup with both.
   Sending them in every report would encode the group's state for each delta.
-- **Limit.** Each backup is judged alone, so several that fit one by one may not fit together. Beyond 20,000 ranges its size is an upper bound, and a copy that has begun is predicted to fit.
-- **Test.** `CopyDryRunTest`.
+- **Open.** A copy that nearly fits can still fail after a dry run that is `done`. It ends at any moment without available space, and in the simulator 32 MiB failed with 48 MiB free and
+  passed with 56 MiB. A margin that large would refuse copies that fit. Each backup is also judged alone, because a job's groups share volumes but no state. A copy that has begun is predicted to fit.
+- **Test.** `CopyDryRunTest`. Its `predictsResultOfCopyThatNearlyFits` and `predictsThatTwoBackupsDoNotFitTogether` are expected to fail.

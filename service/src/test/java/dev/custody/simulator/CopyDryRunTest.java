@@ -9,11 +9,15 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The dry run of a copy from north predicts what south's space and limits allow. */
 final class CopyDryRunTest {
@@ -43,10 +47,7 @@ final class CopyDryRunTest {
         if (isStoredInPeer) {
             completeJob(pair.north, JobAction.COPY_BACKUP, backup);
         }
-        for (SimulatedNode node : pair.south.region().listNodes()) {
-            node.getVolume().setCapacityBytes(node.getVolume().getAllocatedBytes() + (freeMib << 20));
-        }
-        pair.scheduler.runFor(Duration.ofSeconds(1));
+        setFreeSpace(freeMib);
 
         checkPrediction(expectedOutcome);
     }
@@ -63,16 +64,58 @@ final class CopyDryRunTest {
         checkPrediction(expectedOutcome);
     }
 
-    private void checkPrediction(Outcome expectedOutcome) {
+    @Test
+    @ExpectedToFail(value = "a dry run judges each backup of its job alone", withExceptions = AssertionError.class)
+    void predictsThatTwoBackupsDoNotFitTogether() {
+        JobTarget firstBackup = backup;
+        pair.runJob(pair.south, JobAction.FAILOVER);
+        pair.awaitMirrored();
+        createBackup();
+        setFreeSpace(2 * BACKUP_MIB - 2);
+
+        List<Outcome> predictions = List.of(
+                runDryRun("dry-run", firstBackup).outcome(),
+                runDryRun(Names.formatRowRequestId("dry-run", 1), backup).outcome());
+
+        assertThat(predictions)
+                .containsExactly(runCopy(firstBackup).outcome(), runCopy(backup).outcome());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a dry run counts only the data, and not the space that storing it takes for a while",
+            withExceptions = AssertionError.class)
+    void predictsResultOfCopyThatNearlyFits() {
+        setFreeSpace(BACKUP_MIB + 3);
+
+        assertThat(runDryRun("dry-run", backup).outcome())
+                .isEqualTo(runCopy(backup).outcome());
+    }
+
+    private void setFreeSpace(int freeMib) {
+        for (SimulatedNode node : pair.south.region().listNodes()) {
+            node.getVolume().setCapacityBytes(node.getVolume().getAllocatedBytes() + (freeMib << 20));
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+    }
+
+    private CommandResult runDryRun(String requestId, JobTarget target) {
         GroupReply.Status status = pair.north.awaitStatus(GROUP_NAME);
         var attempt = new GroupRequest.Attempt(
-                "dry-run", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
-
-        CommandResult prediction = pair.north
-                .awaitReply(GROUP_NAME, new GroupRequest.Change(attempt, JobAction.COPY_BACKUP, backup))
+                requestId, 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
+        return pair.north
+                .awaitReply(GROUP_NAME, new GroupRequest.Change(attempt, JobAction.COPY_BACKUP, target))
                 .result();
+    }
 
-        CommandResult result = pair.north.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, backup);
+    private CommandResult runCopy(JobTarget target) {
+        return pair.north.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, target);
+    }
+
+    private void checkPrediction(Outcome expectedOutcome) {
+        CommandResult prediction = runDryRun("dry-run", backup);
+
+        CommandResult result = runCopy(backup);
         assertThat(result.outcome()).as("%s", result).isEqualTo(expectedOutcome);
         assertThat(prediction)
                 .extracting(CommandResult::outcome, CommandResult::reason)
