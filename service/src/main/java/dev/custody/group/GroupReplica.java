@@ -140,6 +140,11 @@ final class GroupReplica implements StateMachine {
         return primary == null || primary.hasEqualLink(nodeName);
     }
 
+    @Override
+    public @Nullable Long findMaxQueueMillis() {
+        return shard.branchBudget().findMaxQueueMillis();
+    }
+
     private void notifyFailpoints(GroupCommand committed) {
         if (committed instanceof GroupCommand.BeginStandDown) {
             notifyOnPrimary(Failpoint.AFTER_POINT_OF_NO_RETURN);

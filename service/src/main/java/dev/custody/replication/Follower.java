@@ -233,7 +233,7 @@ final class Follower implements Role {
                 ackedPlacementVersion,
                 copy.isDamaged(),
                 0,
-                syncMillis);
+                Math.max(syncMillis, context.outbox().getCreditDelayMillis(primaryNode)));
         context.outbox().send(primaryNode, ack);
     }
 

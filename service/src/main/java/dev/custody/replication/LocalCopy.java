@@ -125,9 +125,9 @@ final class LocalCopy {
     }
 
     /** Reads a bounded run of entries, which is empty if they are damaged. */
-    List<LogEntry> readEntries(long firstIndex) {
+    List<LogEntry> readEntries(long firstIndex, long maxBytes) {
         try {
-            return getLog().readEntries(firstIndex, MAX_READ_BYTES);
+            return getLog().readEntries(firstIndex, (int) Math.min(maxBytes, MAX_READ_BYTES));
         } catch (CorruptDataException exception) {
             markDamaged(exception);
             return List.of();
@@ -143,7 +143,7 @@ final class LocalCopy {
         if (getAppliedIndex() >= lastIndex) {
             return false;
         }
-        List<LogEntry> entries = readEntries(getAppliedIndex() + 1);
+        List<LogEntry> entries = readEntries(getAppliedIndex() + 1, MAX_READ_BYTES);
         for (LogEntry entry : entries) {
             if (entry.index() > lastIndex) {
                 break;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class LogSender {
     private static final int PROBE_TICKS = 2;
 
-    private static final int MAX_ARCHIVE_READ_BYTES = 2 << 20;
+    private static final int MAX_READ_BYTES = 2 << 20;
 
     private final ReplicationContext context;
     private final Primary primary;
@@ -107,6 +107,7 @@ final class LogSender {
         nextIndex = Math.max(nextIndex, matchIndex + 1);
         streaming |= matchIndex + 1 == nextIndex;
         payloads.releasePayloads(matchIndex);
+        context.outbox().getCatchUpWindow(followerNode).recordSync(ack.syncMillis());
     }
 
     /** Sends the entries, commit index and confirmation round that the follower has not been sent. */
@@ -156,6 +157,11 @@ final class LogSender {
     }
 
     private void waitForWindow() {
+        if (!isAwaited()) {
+            context.outbox()
+                    .getCatchUpWindow(followerNode)
+                    .setMaxQueueMillis(primary.getCopy().getStateMachine().findMaxQueueMillis());
+        }
         context.outbox().runWhenWritable(followerNode, isAwaited(), this::readEntries);
     }
 
@@ -177,11 +183,19 @@ final class LogSender {
         if (!canSendEntries()) {
             endWaitForWindow();
         } else if (readPermit != null && log.isArchived(nextIndex)) {
-            log.readArchivedEntries(nextIndex, MAX_ARCHIVE_READ_BYTES, this::sendArchivedEntries, this::handleDamage);
+            log.readArchivedEntries(nextIndex, computeReadBytes(), this::sendArchivedEntries, this::handleDamage);
         } else {
             endWaitForWindow();
-            sendEntries(primary.getCopy().readEntries(nextIndex));
+            sendEntries(primary.getCopy().readEntries(nextIndex, computeReadBytes()));
         }
+    }
+
+    private int computeReadBytes() {
+        return isAwaited()
+                ? MAX_READ_BYTES
+                : (int) Math.min(
+                        MAX_READ_BYTES,
+                        context.outbox().getCatchUpWindow(followerNode).computeReadBytes());
     }
 
     private void sendArchivedEntries(List<LogEntry> entries) {
@@ -207,7 +221,11 @@ final class LogSender {
     private void sendEntries(List<LogEntry> entries) {
         failed = entries.isEmpty();
         if (!failed) {
-            sendAppend(payloads.replaceWithReferences(entries), true);
+            List<LogEntry> sentEntries = payloads.replaceWithReferences(entries);
+            sendAppend(sentEntries, true);
+            if (!isAwaited()) {
+                context.outbox().recordCatchUp(followerNode, sentEntries);
+            }
             requestWindow();
         }
     }

@@ -93,6 +93,18 @@ final class Outbox {
         return getChannel(destination).readPermits;
     }
 
+    CatchUpWindow getCatchUpWindow(NodeId destination) {
+        return getChannel(destination).catchUpWindow;
+    }
+
+    /** Counts {@code entries}, which have just been sent and which no commit waits for. */
+    void recordCatchUp(NodeId destination, List<LogEntry> entries) {
+        Channel channel = getChannel(destination);
+        channel.catchUpWindow.addEntries(
+                channel.sentByteCount + channel.batchByteCount,
+                entries.stream().mapToLong(Outbox::countBytes).sum());
+    }
+
     /** Handles the flow control of a batch whose messages have been processed. */
     void recordBatch(NodeId sender, ReplicationBatch batch) {
         detector.recordTraffic(sender.name());
@@ -104,6 +116,7 @@ final class Outbox {
         recordAvailableBytes(sender, batch.availableBytes(), batch.extendedBytes());
         channel.creditWithheldByDestination = batch.creditWithheld();
         channel.creditedByteCount = Math.max(channel.creditedByteCount, batch.creditedByteCount());
+        channel.catchUpWindow.recordCredit(channel.creditedByteCount);
         channel.runSenders();
         if (batch.sentByteCount() > 0) {
             channel.requestCredit(batch.sentByteCount());
@@ -133,6 +146,11 @@ final class Outbox {
         getChannel(destination).payloadByteCount += byteCount;
     }
 
+    /** Returns how long this node's store last delayed the credit for {@code sender}. */
+    long getCreditDelayMillis(NodeId sender) {
+        return getChannel(sender).creditDelayMillis;
+    }
+
     boolean isCreditWithheldBy(NodeId destination) {
         return getChannel(destination).creditWithheldByDestination;
     }
@@ -149,6 +167,7 @@ final class Outbox {
     private final class Channel {
         final Queue<Runnable> commitSenders = new ArrayDeque<>();
         final Queue<Runnable> catchUpSenders = new ArrayDeque<>();
+        final CatchUpWindow catchUpWindow = new CatchUpWindow(loop);
         final PermitQueue readPermits = new PermitQueue(loop, MAX_BACKGROUND_READ_COUNT);
         final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
         long creditedByteCount;
@@ -165,6 +184,7 @@ final class Outbox {
         private long sentByteCount;
         private long requestedByteCount;
         private long returnedByteCount;
+        private long creditDelayMillis;
         private boolean creditWithheld;
         private boolean creditNeeded;
         private boolean delayedFlushScheduled;
@@ -213,29 +233,34 @@ final class Outbox {
                 return;
             }
             runningSenders = true;
-            while (countUncreditedBytes() < WINDOW_BYTES && !(commitSenders.isEmpty() && catchUpSenders.isEmpty())) {
-                catchUpHasTurn = commitSenders.isEmpty() || (!catchUpHasTurn && !catchUpSenders.isEmpty());
+            while (countUncreditedBytes() < WINDOW_BYTES && (!commitSenders.isEmpty() || mayCatchUp())) {
+                catchUpHasTurn = commitSenders.isEmpty() || (!catchUpHasTurn && mayCatchUp());
                 (catchUpHasTurn ? catchUpSenders : commitSenders).remove().run();
             }
             runningSenders = false;
         }
 
+        private boolean mayCatchUp() {
+            return !catchUpSenders.isEmpty() && catchUpWindow.hasRoom(countUncreditedBytes());
+        }
+
         void requestCredit(long byteCount) {
             requestedByteCount = Math.max(requestedByteCount, byteCount);
             if (!creditWithheld) {
-                returnCreditAfterSync();
+                returnCreditAfterSync(loop.getMonotonicMillis());
             }
         }
 
         /** Withheld credit slows the sender to the pace at which this node's store frees its log. */
-        private void returnCreditAfterSync() {
+        private void returnCreditAfterSync(long requestMillis) {
             creditWithheld = store.isBacklogged();
             if (creditWithheld) {
-                loop.schedule(BACKLOG_POLL_INTERVAL, this::returnCreditAfterSync);
+                loop.schedule(BACKLOG_POLL_INTERVAL, () -> returnCreditAfterSync(requestMillis));
                 return;
             }
             long byteCount = requestedByteCount;
             store.sync(() -> {
+                creditDelayMillis = loop.getMonotonicMillis() - requestMillis;
                 returnedByteCount = Math.max(returnedByteCount, byteCount);
                 flushTask.scheduleRun();
             });

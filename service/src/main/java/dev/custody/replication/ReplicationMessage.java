@@ -271,7 +271,7 @@ public sealed interface ReplicationMessage extends Message {
      *
      * @param placementVersion the follower deletes its copy only on the evidence of a later version
      * @param heldPayloadCount always 0; it reserves a released field number
-     * @param syncMillis the duration of the follower's last sync of this group
+     * @param syncMillis the duration of the follower's last sync of this group, or of its last wait to return credit if that was longer
      */
     @Wire(25)
     record AppendAck(

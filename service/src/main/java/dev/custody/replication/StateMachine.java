@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The state that a group's log determines, on one replica. */
 public interface StateMachine {
@@ -27,6 +28,11 @@ public interface StateMachine {
     /** Returns whether the preferred replica, on {@code nodeName}, could do a primary's work as well as this one. */
     default boolean mayYieldTo(String nodeName) {
         return true;
+    }
+
+    /** Returns how long the entries for a lagging follower may queue in front of other groups' commits, or null for any time. */
+    default @Nullable Long findMaxQueueMillis() {
+        return null;
     }
 
     /** Creates the state machine of a replica; again whenever the replica is replaced by a copy of another. */

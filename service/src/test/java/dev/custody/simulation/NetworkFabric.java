@@ -49,11 +49,17 @@ public final class NetworkFabric {
         private final long bytesPerSecond;
         private final boolean delaysHeartbeats;
         private long busyUntilMicros;
+        private long otherTrafficMicros;
 
         /** Without {@code delaysHeartbeats}, the bytes wait in the senders' sockets, which the heartbeat connection passes. */
         public InboundQueue(long bytesPerSecond, boolean delaysHeartbeats) {
             this.delaysHeartbeats = delaysHeartbeats;
             this.bytesPerSecond = bytesPerSecond;
+        }
+
+        /** Adds a standing queue of traffic that the simulation does not contain. */
+        public void setOtherTrafficDelay(Duration delay) {
+            otherTrafficMicros = TimeUnit.MICROSECONDS.convert(delay);
         }
 
         /** Returns when {@code message}, which is null for a transport heartbeat, leaves the queue. */
@@ -64,7 +70,7 @@ public final class NetworkFabric {
             Message content = message instanceof BatchedMessage batched ? batched.content() : message;
             long byteCount = PACKET_OVERHEAD_BYTES + (content == null ? 0 : codec.encodeMessage(content).length);
             busyUntilMicros = Math.max(busyUntilMicros, arrivalMicros) + byteCount * 1_000_000 / bytesPerSecond;
-            return busyUntilMicros;
+            return busyUntilMicros + otherTrafficMicros;
         }
     }
 

@@ -17,11 +17,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Split groups stand down one after another, while all traffic to one of the losing region's nodes shares a slow queue. */
 final class SlowNodeResyncTest {
     private static final int GROUP_COUNT = 24;
     private static final int DISK_BYTES = 1 << 20;
+    private static final int LARGE_DISK_BYTES = 8 << 20;
     private static final long SLOW_BYTES_PER_SECOND = 100_000;
     private static final Duration STAND_DOWN_TIMEOUT = Duration.ofSeconds(45);
 
@@ -56,22 +58,71 @@ final class SlowNodeResyncTest {
                 new PairFixture(seed, DISK_BYTES), DISK_BYTES, Duration.ofMillis(500), delaysHeartbeats, true);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void completesEveryStandDownWhileTheSlowNodeCatchesUp(long seed) {
+        var pair = new PairFixture(seed, DISK_BYTES);
+        List<Status> statuses = splitGroups(pair, DISK_BYTES, false, true);
+        SimulatedNode slowNode = pair.north.region().listNodes().getLast();
+        slowNode.crash();
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        slowNode.start();
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertJobsComplete(pair, statuses, Duration.ofMillis(500));
+        pair.scheduler.runUntil(
+                "the slow node is in sync", pair.north.region()::isFullyReplicated, Duration.ofMinutes(10));
+    }
+
     @Test
-    void catchesUpQuicklyWhileOnlyTheSyncsOfAFollowerAreSlow() {
-        int diskBytes = 8 << 20;
-        var pair = new PairFixture(1, diskBytes);
-        pair.restartRegion(pair.north, node -> node.setTransferOptions(TransferOptions.DEFAULT));
-        pair.restartRegion(pair.south, node -> node.setTransferOptions(TransferOptions.DEFAULT));
+    void mirrorsABranchQuicklyWhileOnlyTheSyncsOfAFollowerAreSlow() {
+        PairFixture pair = createPairWithLargeDisks();
         pair.cutLink();
-        new ModelDisk(pair.north, GROUP_NAME, null, new byte[diskBytes]).writeDenseRange(0, diskBytes);
-        pair.scheduler.runFor(Duration.ofSeconds(70));
-        pair.listFollowers(pair.south).getFirst().getProcess().loop().setMaxBackgroundDelay(Duration.ofSeconds(1));
+        pair.south.forceTakeover(GROUP_NAME);
+        new ModelDisk(pair.south, GROUP_NAME, null, new byte[LARGE_DISK_BYTES]).writeDenseRange(0, LARGE_DISK_BYTES);
+        pair.listFollowers(pair.north).getFirst().getProcess().loop().setMaxBackgroundDelay(Duration.ofSeconds(1));
         long healMillis = pair.scheduler.getTimeMillis();
 
         pair.link.healPartitions();
-        pair.awaitMirrored();
+        pair.awaitStatus(
+                pair.south,
+                status -> status.peerBranch() != null && status.peerBranch().remainingBytes() == 0);
 
         assertThat(pair.scheduler.getTimeMillis() - healMillis).isLessThan(60_000);
+    }
+
+    /** Other traffic, such as protected groups' deltas, keeps a queue of 2 s in front of the follower. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catchesUpBesideAQueueThatItDoesNotCause(boolean hasSplitGroup) {
+        PairFixture pair = createPairWithLargeDisks();
+        if (hasSplitGroup) {
+            createGroup(pair, "split", false);
+            pair.south.forceTakeover("split");
+        }
+        pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
+        new ModelDisk(pair.north, GROUP_NAME, null, new byte[LARGE_DISK_BYTES]).writeDenseRange(0, LARGE_DISK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(70));
+        var queue = new NetworkFabric.InboundQueue(25_000_000, false);
+        queue.setOtherTrafficDelay(Duration.ofSeconds(2));
+        pair.south
+                .region()
+                .getNetwork()
+                .setInboundQueue(pair.listFollowers(pair.south).getFirst().getName(), queue);
+        long resumeMillis = pair.scheduler.getTimeMillis();
+
+        pair.runJob(pair.north, JobAction.RESUME_MIRROR);
+        pair.awaitMirrored();
+
+        assertThat(pair.scheduler.getTimeMillis() - resumeMillis).isLessThan(hasSplitGroup ? 45_000 : 15_000);
+    }
+
+    private static PairFixture createPairWithLargeDisks() {
+        var pair = new PairFixture(1, LARGE_DISK_BYTES);
+        pair.restartRegion(pair.north, node -> node.setTransferOptions(TransferOptions.DEFAULT));
+        pair.restartRegion(pair.south, node -> node.setTransferOptions(TransferOptions.DEFAULT));
+        return pair;
     }
 
     private static void assertStandDownsComplete(int survivorBytes, Duration jobInterval, boolean delaysHeartbeats) {
@@ -84,6 +135,15 @@ final class SlowNodeResyncTest {
             Duration jobInterval,
             boolean delaysHeartbeats,
             boolean splitMirroring) {
+        List<Status> statuses = splitGroups(pair, survivorBytes, delaysHeartbeats, splitMirroring);
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        assertJobsComplete(pair, statuses, jobInterval);
+    }
+
+    /** Leaves the link cut, and north's last node slow. */
+    private static List<Status> splitGroups(
+            PairFixture pair, int survivorBytes, boolean delaysHeartbeats, boolean splitMirroring) {
         pair.restartRegion(pair.south, node -> node.setTransferOptions(TransferOptions.DEFAULT));
         List<String> groupNames = IntStream.range(0, GROUP_COUNT)
                 .mapToObj(index -> "group-" + index)
@@ -99,9 +159,10 @@ final class SlowNodeResyncTest {
         String slowNode = pair.north.region().listNodeNames().getLast();
         pair.link.setInboundQueue(slowNode, queue);
         pair.north.region().getNetwork().setInboundQueue(slowNode, queue);
-        pair.link.healPartitions();
-        pair.scheduler.runFor(Duration.ofSeconds(5));
+        return statuses;
+    }
 
+    private static void assertJobsComplete(PairFixture pair, List<Status> statuses, Duration jobInterval) {
         for (Status status : statuses) {
             pair.north.operator().submitJob(JobAction.RESYNC, false, status);
             pair.scheduler.runFor(jobInterval);

@@ -63,7 +63,7 @@ public final class CopyQueue {
         this.context = context;
         this.channel = channel;
         this.budget = budget;
-        this.slot = new TransferSlot(transfers, channel);
+        this.slot = new TransferSlot(transfers, channel, budget);
         this.holdLogIndex = context.getProposed().getLogIndex();
     }
 

@@ -72,7 +72,7 @@ public final class DeltaSender {
             TransferScheduler transfers,
             BranchBudget budget) {
         this.context = context;
-        this.slot = new TransferSlot(transfers, channel);
+        this.slot = new TransferSlot(transfers, channel, budget);
         this.rules =
                 new DeltaRules(context, ageMillis, new ZeroDeltas(context.getLayers()), new FreeingDeltas(context));
         this.budget = budget;

@@ -22,6 +22,7 @@ import dev.custody.mirror.link.TrafficClass;
 import dev.custody.model.BlockBatch;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.FollowerWindow;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one delta to one node in address order, rewinding to the standby's checkpoint when a chunk was lost. */
 public final class DeltaTransfer implements Flow {
@@ -153,16 +155,26 @@ public final class DeltaTransfer implements Flow {
         precedence = newPrecedence;
     }
 
-    /** {@code replicaNodes} are the peer's. A protected group's delta must not wait for them, and its pacing bounds it. */
-    void updateFollowers(List<String> replicaNodes) {
-        window.getFollowers()
-                .setWindows(
-                        precedence.trafficClass() == TrafficClass.PROTECTED
-                                ? List.of()
-                                : replicaNodes.stream()
-                                        .filter(nodeName -> !nodeName.equals(plan.peerNode()))
-                                        .map(nodeName -> shard.getPath(nodeName).getFollowerWindow())
-                                        .toList());
+    /**
+     * A protected group's delta must not wait for the peer's {@code replicaNodes}, and its pacing bounds it. A background
+     * transfer has no share to lose, and always keeps a short queue while {@code maxQueueMillis} is not null.
+     */
+    void updateFollowers(List<String> replicaNodes, @Nullable Long maxQueueMillis) {
+        TrafficClass trafficClass = precedence.trafficClass();
+        if (maxQueueMillis == null || trafficClass == TrafficClass.PROTECTED) {
+            window.getFollowers().setWindows(List.of(), 0);
+        } else {
+            List<FollowerWindow> windows = replicaNodes.stream()
+                    .filter(nodeName -> !nodeName.equals(plan.peerNode()))
+                    .map(nodeName -> shard.getPath(nodeName).getFollowerWindow())
+                    .toList();
+            window.getFollowers()
+                    .setWindows(
+                            windows,
+                            trafficClass == TrafficClass.BACKGROUND
+                                    ? FollowerWindow.SHORT_QUEUE_MILLIS
+                                    : maxQueueMillis);
+        }
         window.updateFollowers(source.getReservedBytes());
     }
 

@@ -1,24 +1,26 @@
 package dev.custody.group.delta;
 
-import static dev.custody.group.delta.FollowerWindow.MIN_WINDOW_BYTES;
+import static dev.custody.runtime.flow.FollowerWindow.MIN_WINDOW_BYTES;
 
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.FollowerWindow;
 import java.util.List;
 
 /** One transfer's part in the {@link FollowerWindow}s of its standby's followers. Without windows, it limits nothing. */
 final class FollowerShare {
-    private static final int CHUNKS_PER_WINDOW = 4;
-
     private final EventLoop loop;
     private List<FollowerWindow> windows = List.of();
     private long uncommittedBytes;
+    private long maxQueueMillis;
     private boolean isLate;
 
     FollowerShare(EventLoop loop) {
         this.loop = loop;
     }
 
-    void setWindows(List<FollowerWindow> newWindows) {
+    /** {@code newMaxQueueMillis} runs from a chunk's receipt to its acknowledgement. */
+    void setWindows(List<FollowerWindow> newWindows, long newMaxQueueMillis) {
+        maxQueueMillis = newMaxQueueMillis;
         if (!newWindows.equals(windows)) {
             long byteCount = uncommittedBytes;
             setUncommittedBytes(0);
@@ -53,7 +55,7 @@ final class FollowerShare {
     int limitChunkBytes(int maxBytes) {
         long chunkBytes = maxBytes;
         for (FollowerWindow window : windows) {
-            chunkBytes = Math.min(chunkBytes, Math.max(MIN_WINDOW_BYTES, window.getWindowBytes() / CHUNKS_PER_WINDOW));
+            chunkBytes = Math.min(chunkBytes, window.computeChunkBytes());
         }
         return (int) chunkBytes;
     }
@@ -61,8 +63,8 @@ final class FollowerShare {
     void recordCommit(long byteCount, long delayMillis) {
         isLate = false;
         for (FollowerWindow window : windows) {
-            window.recordCommit(loop.getMonotonicMillis(), byteCount, delayMillis);
-            isLate |= delayMillis > window.computeTargetMillis();
+            window.recordCommit(loop.getMonotonicMillis(), byteCount, delayMillis, maxQueueMillis);
+            isLate |= delayMillis > window.computeTargetMillis(maxQueueMillis);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.custody.group.delta;
 
+import dev.custody.runtime.flow.FollowerWindow;
 import dev.custody.transport.Network;
 
 /** What one shard's transfers to one node of the peer region share: stripes, a memory bound and a latency estimate. */

@@ -1,5 +1,6 @@
 package dev.custody.group.delta;
 
+import dev.custody.group.primary.BranchBudget;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.link.Precedence;
@@ -12,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class TransferSlot {
     private final TransferScheduler transfers;
     private final PeerChannel channel;
+    private final BranchBudget budget;
     private @Nullable DeltaTransfer transfer;
 
-    TransferSlot(TransferScheduler transfers, PeerChannel channel) {
+    TransferSlot(TransferScheduler transfers, PeerChannel channel, BranchBudget budget) {
+        this.budget = budget;
         this.transfers = transfers;
         this.channel = channel;
     }
@@ -34,14 +37,14 @@ final class TransferSlot {
         closeTransfer();
         transfer = transfers.startTransfer(plan, startAddress, precedence, layers, onCorruption);
         transfers.getFlowScheduler().addPeerNodes(transfer, channel.getPeerReplicaNodes());
-        transfer.updateFollowers(channel.getPeerReplicaNodes());
+        transfer.updateFollowers(channel.getPeerReplicaNodes(), budget.findMaxQueueMillis());
         return transfer;
     }
 
     void advance(long nowMillis, Precedence precedence, boolean isPaused) {
         if (transfer != null) {
             transfer.setPrecedence(precedence);
-            transfer.updateFollowers(channel.getPeerReplicaNodes());
+            transfer.updateFollowers(channel.getPeerReplicaNodes(), budget.findMaxQueueMillis());
             transfer.setPaused(isPaused);
             if (transfer.probeIfStalled(nowMillis)) {
                 channel.verifyContact();

@@ -11,6 +11,7 @@ public final class NodeBranchLoad {
 
     private final AtomicLong resyncReservedBytes = new AtomicLong();
     final AtomicLong lastStandDownMillis = new AtomicLong(Long.MIN_VALUE);
+    final AtomicLong lastSplitMillis = new AtomicLong(Long.MIN_VALUE);
     final AtomicLong lastResyncChunkMillis = new AtomicLong(Long.MIN_VALUE);
 
     /** The space that all shards have set aside for resyncs on the volume that they share. */

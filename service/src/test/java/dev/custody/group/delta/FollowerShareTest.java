@@ -1,8 +1,9 @@
 package dev.custody.group.delta;
 
-import static dev.custody.group.delta.FollowerWindow.MIN_WINDOW_BYTES;
+import static dev.custody.runtime.flow.FollowerWindow.MIN_WINDOW_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.runtime.flow.FollowerWindow;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -67,7 +68,7 @@ final class FollowerShareTest {
 
     private FollowerShare createShare(FollowerWindow ownWindow) {
         var newShare = new FollowerShare(loop);
-        newShare.setWindows(List.of(ownWindow, sharedWindow));
+        newShare.setWindows(List.of(ownWindow, sharedWindow), FollowerWindow.SHORT_QUEUE_MILLIS);
         return newShare;
     }
 
