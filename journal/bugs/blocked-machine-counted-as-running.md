@@ -5,5 +5,7 @@
   has written nothing, its power signal is repeated, and a kill is named.
 - **Cause.** QEMU's monitor does not answer until its disks are attached. A failed inspection kept the previous state, which the start had set to running, and that confirmed the start.
 - **Fix.** Only a successful inspection confirms a start. The server is `pending` until then, and `failed` with the monitor's error after 60 s.
+- **Second fix.** A model-run tester restarted the host's node, whose adoption confirmed the start. A failed first inspection now withdraws that.
+- **Not changed.** A `pending` server that has a process is in `running_servers` too, because a plan must count it among those that a stand-down stops.
 - **Cost.** A `qemu` driver whose command drops Custody's monitor now shows `failed`. It never got the power signal either.
-- **Test.** `ShardSupervisorTest.confirmsAStartOnlyByASuccessfulInspection`.
+- **Tests.** `ShardSupervisorTest`: `confirmsAStartOnlyByASuccessfulInspection`, `doesNotCountAnAdoptedInstanceAsRunningWhileItsInspectionsFail`.

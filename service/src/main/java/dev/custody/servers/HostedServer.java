@@ -88,6 +88,10 @@ final class HostedServer {
     private boolean isSuperseded;
 
     private boolean isStartConfirmed;
+
+    /** An adopted instance counts as running at once, unless its first inspection fails. */
+    private boolean isAdoptionUnverified;
+
     private State state = State.EXITED;
     private boolean callInProgress;
     private long startMillis;
@@ -118,6 +122,7 @@ final class HostedServer {
         instance = adoptedInstance;
         instanceDiskNames = adoptedInstance.diskNames();
         isStartConfirmed = true;
+        isAdoptionUnverified = true;
         state = State.RUNNING;
         LOG.info("group={} server={}: adopted at epoch={}", groupName, serverName, adoptedInstance.epoch());
     }
@@ -348,6 +353,10 @@ final class HostedServer {
 
     /** {@code inspectedState} is null if the inspection failed. */
     private void updateStartConfirmation(@Nullable State inspectedState) {
+        if (isAdoptionUnverified && inspectedState == null) {
+            isStartConfirmed = false;
+        }
+        isAdoptionUnverified = false;
         long runMillis = loop.getMonotonicMillis() - startMillis;
         if (inspectedState == State.RUNNING && runMillis >= START_CONFIRMATION_MILLIS) {
             isStartConfirmed = true;

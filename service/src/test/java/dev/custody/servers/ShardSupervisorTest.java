@@ -414,6 +414,21 @@ class ShardSupervisorTest {
         assertThat(events).containsExactly("start db@1");
     }
 
+    @Test
+    void doesNotCountAnAdoptedInstanceAsRunningWhileItsInspectionsFail() {
+        drivers.get("b").failsInspections = true;
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+
+        startNode("b");
+        scheduler.runFor(Duration.ofSeconds(70));
+
+        assertThat(listConditions()).singleElement().asString().contains("failed", "the monitor does not answer");
+        drivers.get("b").failsInspections = false;
+        scheduler.runFor(SETTLE_DURATION);
+        assertThat(listConditions()).isEmpty();
+        assertThat(events).containsExactly("start db@1");
+    }
+
     private void startRegion(long seed) {
         scheduler = new Scheduler(seed);
         fabric = new NetworkFabric(scheduler);
