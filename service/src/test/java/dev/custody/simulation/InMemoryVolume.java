@@ -71,6 +71,16 @@ public final class InMemoryVolume implements Volume {
         return copy;
     }
 
+    /** Returns an independent volume with what {@link #crash} could leave of this one. */
+    public InMemoryVolume copyAfterCrash(RandomGenerator random) {
+        InMemoryVolume copy = new InMemoryVolume();
+        copy.durableFiles.putAll(durableFiles);
+        copy.unsyncedChanges.addAll(unsyncedChanges);
+        copy.capacityBytes = capacityBytes;
+        copy.crash(random);
+        return copy;
+    }
+
     /** Lets {@code changeCount} more changes or syncs succeed, and makes the next one throw {@link InjectedFailure}. */
     public void failAfter(long changeCount) {
         remainingChangeCount = changeCount;

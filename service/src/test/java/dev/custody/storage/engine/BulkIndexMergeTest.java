@@ -50,12 +50,11 @@ class BulkIndexMergeTest {
     @Test
     void survivesACrashAtEachWrite() {
         List<CrashPoint> crashPoints = new ArrayList<>();
-        volume.setWriteListener(() -> crashPoints.add(new CrashPoint(volume.copy(), syncedChunkCount)));
+        var random = new SplittableRandom(1);
+        volume.setWriteListener(() -> crashPoints.add(new CrashPoint(volume.copyAfterCrash(random), syncedChunkCount)));
         commitChunks(2 * MERGED_CHUNK_COUNT + 2);
 
-        var random = new SplittableRandom(1);
         for (CrashPoint point : crashPoints) {
-            point.volume().crash(random);
             var recovered = new StoreFixture(point.volume(), OPTIONS);
             recovered.applyAll();
             checkContent(recovered, point.syncedChunkCount());
