@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.delta.TransferOptions;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -13,11 +14,13 @@ import dev.custody.simulation.NetworkFabric;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Split groups stand down one after another, while all traffic to one of the losing region's nodes shares a slow queue. */
 final class SlowNodeResyncTest {
@@ -92,10 +95,27 @@ final class SlowNodeResyncTest {
         assertThat(pair.scheduler.getTimeMillis() - healMillis).isLessThan(60_000);
     }
 
-    /** Other traffic, such as protected groups' deltas, keeps a queue of 2 s in front of the follower. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void catchesUpBesideAQueueThatItDoesNotCause(boolean hasSplitGroup) {
+        assertCatchUpCompletes(hasSplitGroup, Duration.ofSeconds(2), hasSplitGroup ? 45_000 : 15_000);
+    }
+
+    @Test
+    void catchesUpBesideALongQueueWithoutASplit() {
+        assertCatchUpCompletes(false, Duration.ofSeconds(6), 100_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the window that keeps the queue short for stand-downs shrinks for a delay that it does not cause",
+            withExceptions = AssertionError.class)
+    void catchesUpBesideALongQueueWhileAnotherGroupIsSplit() {
+        assertCatchUpCompletes(true, Duration.ofSeconds(6), 100_000);
+    }
+
+    /** Other traffic, such as protected groups' deltas, keeps a queue of {@code delay} in front of a follower. */
+    private static void assertCatchUpCompletes(boolean hasSplitGroup, Duration delay, long maxDurationMillis) {
         PairFixture pair = createPairWithLargeDisks();
         if (hasSplitGroup) {
             createGroup(pair, "split", false);
@@ -105,17 +125,24 @@ final class SlowNodeResyncTest {
         new ModelDisk(pair.north, GROUP_NAME, null, new byte[LARGE_DISK_BYTES]).writeDenseRange(0, LARGE_DISK_BYTES);
         pair.scheduler.runFor(Duration.ofSeconds(70));
         var queue = new NetworkFabric.InboundQueue(25_000_000, false);
-        queue.setOtherTrafficDelay(Duration.ofSeconds(2));
         pair.south
                 .region()
                 .getNetwork()
                 .setInboundQueue(pair.listFollowers(pair.south).getFirst().getName(), queue);
+        var isAcknowledged = new AtomicBoolean();
+        pair.link.setDropFilter(message -> {
+            isAcknowledged.compareAndSet(false, message instanceof ChunkAcknowledgement);
+            return false;
+        });
         long resumeMillis = pair.scheduler.getTimeMillis();
 
         pair.runJob(pair.north, JobAction.RESUME_MIRROR);
+        // Heartbeats pass the queue only once entries flow, and the follower must stay in sync.
+        pair.scheduler.runUntil("a chunk is acknowledged", isAcknowledged::get, Site.RECOVERY_TIMEOUT);
+        queue.setOtherTrafficDelay(delay);
         pair.awaitMirrored();
 
-        assertThat(pair.scheduler.getTimeMillis() - resumeMillis).isLessThan(hasSplitGroup ? 45_000 : 15_000);
+        assertThat(pair.scheduler.getTimeMillis() - resumeMillis).isLessThan(maxDurationMillis);
     }
 
     private static PairFixture createPairWithLargeDisks() {
