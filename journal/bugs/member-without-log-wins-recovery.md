@@ -7,4 +7,4 @@
 - **Fix.** A recovery and its plan choose the highest zxid. A member that would beat that by its epoch sets its database aside. Epoch files without a database are deleted.
 - **Cost.** If an intact member stopped after an election but before its first transaction, a recovery can prefer an older leader's uncommitted transactions to it.
   Every node writes one as it reconnects, so that window is short.
-- **Test.** `EmbeddedMemberTest.recoversFromIntactMemberAlthoughOneWithoutLogHasHigherEpoch`.
+- **Tests.** `EmbeddedMemberTest.recoversFromIntactMemberAlthoughOneWithoutLogHasHigherEpoch` and `AdmissionTest.takesLostLogForNoIndependentRecovery`.

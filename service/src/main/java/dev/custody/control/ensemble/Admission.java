@@ -51,8 +51,8 @@ sealed interface Admission {
                 .filter(Objects::nonNull)
                 .map(MemberReport.Recovery::excludedMembers)
                 .toList();
-        String conflict =
-                describeConflict(reports, orders.isEmpty() ? Comparator.naturalOrder() : History.RECOVERY_ORDER);
+        boolean mayElect = orders.isEmpty() && electing.size() >= ensemble.getComparisonSize();
+        String conflict = describeConflict(reports, mayElect ? Comparator.naturalOrder() : History.RECOVERY_ORDER);
         if (conflict != null) {
             return new Wait(conflict);
         }

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -95,5 +97,28 @@ class AdmissionTest {
 
         assertThat(Admission.decideAdmission(ensemble, reports).getClass().getSimpleName())
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void takesLostLogForNoIndependentRecovery() {
+        Ensemble ensemble = new Ensemble(
+                "north",
+                Stream.of("a", "b", "c")
+                        .map(name -> new ZooKeeperMember(name, "127.0.0.1", 1, 2, 3, 4))
+                        .toList());
+        List<MemberReport> reports = List.of(
+                new MemberReport(
+                        ensemble,
+                        "a",
+                        Phase.ELECTING,
+                        new History(65_537, 0x1_0001_0000_0009L, List.of("id")),
+                        null,
+                        null,
+                        PROTOCOL_VERSION),
+                new MemberReport(ensemble, "b", Phase.ELECTING, new History(65_538, 0), null, null, PROTOCOL_VERSION));
+
+        assertThat(RecoveryPlan.planRecovery(ensemble, reports).message()).contains("from the configuration on a");
+        assertThat(Admission.decideAdmission(ensemble, reports).findWaitReason())
+                .startsWith("waiting for members [c]");
     }
 }
