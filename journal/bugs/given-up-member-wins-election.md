@@ -9,6 +9,8 @@
 - **Rejected.** Following the majority is wrong if the emptied member's old disk returns too. A generation from the wall clock does not fit into ZooKeeper's epoch.
 - **Cost.** The region waits for an operator in that case, unless the members return while it has a quorum. So it does if a member logged an ID that was never committed,
   and then stayed away until a restart of the others.
-- **Limits.** By reading, a member of the first recovery that keeps running through the second, cut off, votes without the check. Recoveries by 0.2.0 get their IDs only
-  once this release runs on that database.
+- **Limit.** Recoveries by 0.2.0 get their IDs only once this release runs on that database.
+- **Open.** A member of the first recovery that keeps running through the second, cut off, votes without the check, and can win a later election
+  (`runningMemberThatIndependentRecoveryGaveUpWinsNoElection`, expected to fail). ZooKeeper's votes have no field for the IDs. Sending every leaderless member through
+  admission would make ordinary elections wait for all members, and a paused one would still vote first. Neither was built.
 - **Tests.** `EmbeddedMemberTest.holdsNoElectionWithMemberThatIndependentRecoveryGaveUp` and `memberOfEarlierRecoveryAdoptsLaterOneThatContinuedIt`.

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In every test, members a and b have committed /data/second while c was down, and then all have stopped. */
 class EmbeddedMemberTest extends EnsembleFixture {
@@ -143,15 +144,7 @@ class EmbeddedMemberTest extends EnsembleFixture {
 
     @Test
     void holdsNoElectionWithMemberThatIndependentRecoveryGaveUp() throws Exception {
-        ensemble.startMembers("a", "b");
-        recoverWithout("c", "a");
-        createZnode("a", "abandoned");
-        createZnode("a", "abandoned-too");
-        ensemble.stopMembers("a", "b");
-        ensemble.wipeDirectory("b");
-        ensemble.startMembers("b", "c");
-        recoverWithout("a", "c");
-        createZnode("c", "third");
+        recoverTwiceIndependently();
         ensemble.stopMembers("b", "c");
 
         ensemble.startMembers("a", "b", "c");
@@ -164,6 +157,35 @@ class EmbeddedMemberTest extends EnsembleFixture {
         ensemble.wipeDirectory("a");
         ensemble.startMembers("a");
         assertAllMembersHold("first", "third");
+    }
+
+    /** A server that skips admission stands for member a, which kept running through the second recovery while it was cut off. */
+    @Test
+    @ExpectedToFail(
+            value = "only a restarted member compares recovery IDs before it votes",
+            withExceptions = AssertionError.class)
+    void runningMemberThatIndependentRecoveryGaveUpWinsNoElection() throws Exception {
+        recoverTwiceIndependently();
+        ensemble.stopMembers("b");
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> !ensemble.getMember("c").isServing());
+        var directory = new MemberDirectory(ensemble.getDirectory("a"));
+        // The first recovery's members have held more elections than the second's.
+        for (String fileName : List.of("acceptedEpoch", "currentEpoch")) {
+            Files.writeString(directory.path().resolve("version-2").resolve(fileName), "65600");
+        }
+        Ensemble members = ensemble.getEnsemble();
+        var server = new GuardedPeer(members, members.findMember("a"), "127.0.0.1", directory, History.NONE, _ -> {});
+
+        try {
+            server.start();
+            await().atMost(TestEnsemble.TIMEOUT).until(server::hasSynchronized);
+
+            assertThat(listZnodes("a")).containsExactlyInAnyOrder("first", "third");
+        } finally {
+            server.shutdown();
+            server.join();
+        }
     }
 
     @Test
@@ -179,6 +201,19 @@ class EmbeddedMemberTest extends EnsembleFixture {
         ensemble.startMembers("a", "b", "c");
 
         assertAllMembersHold("first", "second", "third");
+    }
+
+    /** Leaves b and c serving the second recovery, and a stopped with the first. */
+    private void recoverTwiceIndependently() throws Exception {
+        ensemble.startMembers("a", "b");
+        recoverWithout("c", "a");
+        createZnode("a", "abandoned");
+        createZnode("a", "abandoned-too");
+        ensemble.stopMembers("a", "b");
+        ensemble.wipeDirectory("b");
+        ensemble.startMembers("b", "c");
+        recoverWithout("a", "c");
+        createZnode("c", "third");
     }
 
     /** Connects a node afterwards, which records the recovery. */
