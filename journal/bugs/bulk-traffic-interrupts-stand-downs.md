@@ -19,7 +19,7 @@
   One window for all nodes: a transfer to the slow node would hold all of it.
 - **Cost.** Two wire fields. While groups are split, a transfer of an unprotected group, a branch, a copy or a replica's catch-up needs about four commits to reach full speed after 2 s of idleness: 0.1 s more in the simulator, and 20 s beside that slow disk.
   It almost stops while other traffic keeps a queue above its target in front of the follower (`catchesUpBesideALongQueueWhileAnotherGroupIsSplit`, expected to fail). A queue that formed without a limit must drain before a stand-down passes it.
-- **Limits.** A node that hears nothing from a primary for 2 s cannot tell that from a crash, and deposes it. The attempts in flight are then `interrupted`, with nothing changed. That happened in 2 of 72 simulated runs of one build, and none of the next,
+- **Limits.** A node that hears nothing from a primary for 2 s cannot tell that from a crash, and deposes it. The attempts in flight are then `interrupted`, with nothing changed (`PrimaryChangeTest.attemptActsAfterOneFollowerHasNotHeardThePrimary`, expected to fail). That happened in 2 of 72 simulated runs of one build, and none of the next,
   at 0.8 Mb/s with heartbeats in the same queue, where the first chunks alone take that long. Continuing the attempts whenever a member's own inbound traffic is late was not tried: they would then also continue through a real crash.
   The image that rebuilds an empty replica is not limited by delay.
 - **Tests.** `SlowNodeResyncTest`, `FollowerShareTest`, `CatchUpWindowTest`.

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import dev.custody.simulation.NetworkFabric;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dispatched attempt is interrupted by the failure of its primary, but not by a planned change. Neither inflates the lag. */
 class PrimaryChangeTest {
@@ -45,6 +47,27 @@ class PrimaryChangeTest {
         handOverPrimary();
 
         assertThat(sendRelease()).isEqualTo(Outcome.INTERRUPTED);
+    }
+
+    /** The seed decides whether the follower deposes the primary before that removes it. */
+    @Test
+    @ExpectedToFail(
+            value = "a follower that receives nothing from a running primary for 2 s takes that for a crash",
+            withExceptions = AssertionError.class)
+    void attemptActsAfterOneFollowerHasNotHeardThePrimary() {
+        for (int seed = 1; seed <= 30; seed++) {
+            var seededPair = new PairFixture(seed, GroupOracle.DISK_BYTES);
+            Status status = seededPair.north.awaitStatus(GROUP_NAME);
+            NetworkFabric network = seededPair.north.region().getNetwork();
+            network.blockRoute(
+                    seededPair.findPrimary(seededPair.north).getName(),
+                    seededPair.listFollowers(seededPair.north).getFirst().getName());
+            seededPair.scheduler.runFor(Duration.ofMillis(2_500));
+            network.healPartitions();
+            seededPair.north.awaitFullReplication();
+
+            assertThat(sendRelease(seededPair, status)).as("outcome for seed=%d", seed).isEqualTo(Outcome.DONE);
+        }
     }
 
     @Test
@@ -93,6 +116,10 @@ class PrimaryChangeTest {
     }
 
     private Outcome sendRelease() {
+        return sendRelease(pair, statusAtDispatch);
+    }
+
+    private static Outcome sendRelease(PairFixture pair, Status statusAtDispatch) {
         var attempt = new GroupRequest.Attempt(
                 "release",
                 1,
