@@ -4,7 +4,7 @@ import { summarizeDetail } from '../main/model/audit-events.js';
 import { isSplit, mergeFleet, mergeGroup } from '../main/model/fleet.js';
 import { formatBytes, formatDuration } from '../main/model/format.js';
 import { JOB_LIST_LIMIT, mergeJobLists, mergeJobs } from '../main/model/jobs.js';
-import { createPlanRow, findDecisionAfterTakeover } from '../main/model/plan.js';
+import { createPlanRow, describeWarning, findDecisionAfterTakeover } from '../main/model/plan.js';
 import { buildTimeline, MAX_EVENT_COUNT } from '../main/model/timeline.js';
 
 /** @import { Status } from '../main/model/fleet.js' */
@@ -294,4 +294,17 @@ test('summarizes a request body that the audit trail has cut at any character', 
       `length=${length}: ${summary}`,
     );
   }
+});
+
+test('warns of a survivor that is deleted', () => {
+  const loser = createStatus('active', 1);
+  /** @param {boolean} deleted */
+  const createDecision = (deleted) => ({
+    row: { group: 'orders', keep: 'south', regions: { north: loser, south: createStatus('active', 2) } },
+    survivor: createStatus('active', 2, { deleted }),
+    loser,
+  });
+
+  assert.equal(describeWarning(createDecision(true)), 'Deleted in south');
+  assert.equal(describeWarning(createDecision(false)), null);
 });

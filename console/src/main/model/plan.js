@@ -62,6 +62,14 @@ export function keepsIdleSide({ survivor, loser }) {
   return survivor.diverged_bytes === 0 && loser.diverged_bytes > 0;
 }
 
+/** Returns what suggests that the choice is a mistake, or null. @param {Decision} decision */
+export function describeWarning(decision) {
+  if (decision.survivor.deleted) {
+    return `Deleted in ${decision.row.keep}`;
+  }
+  return keepsIdleSide(decision) ? `Only ${findLosingRegion(decision.row)} has written` : null;
+}
+
 /** Returns the data that a side would have yet to send if it survived. @param {Status} side */
 export function countUnsentBytes(side) {
   return side.peer_branch?.remaining_bytes ?? side.diverged_data_bytes;

@@ -4,7 +4,7 @@ import { FilterInput } from '../components/filters.js';
 import { renderTable } from '../components/table.js';
 import { filterItems } from '../model/filter.js';
 import { formatBytes, formatCount, formatDivergence, formatDuration, formatNumber } from '../model/format.js';
-import { findLosingRegion, keepsIdleSide, needsTakeover } from '../model/plan.js';
+import { describeWarning, findLosingRegion, needsTakeover } from '../model/plan.js';
 import { useRouteParameter } from '../routes.js';
 
 /** @import { Decision, sumCosts } from '../model/plan.js' */
@@ -115,10 +115,11 @@ export function DecisionTable({ decisions }) {
         createBytesColumn('Written on that side', 'loser'),
         {
           title: 'Warning',
-          getValue: (decision) => Number(!keepsIdleSide(decision)),
-          renderCell: (decision) =>
-            keepsIdleSide(decision) &&
-            h(Badge, { tone: 'warning' }, `Only ${findLosingRegion(decision.row)} has written`),
+          getValue: (decision) => Number(!describeWarning(decision)),
+          renderCell: (decision) => {
+            const warning = describeWarning(decision);
+            return warning && h(Badge, { tone: 'warning' }, warning);
+          },
         },
       ],
     }),

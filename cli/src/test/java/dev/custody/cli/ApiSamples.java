@@ -37,6 +37,17 @@ public final class ApiSamples {
 
     public static GroupView createView(
             String name, CustodyState state, long epoch, Protection protection, Double lagSeconds, long divergedBytes) {
+        return createView(name, state, epoch, protection, lagSeconds, divergedBytes, false);
+    }
+
+    public static GroupView createView(
+            String name,
+            CustodyState state,
+            long epoch,
+            Protection protection,
+            Double lagSeconds,
+            long divergedBytes,
+            boolean isDeleted) {
         GroupView.Peer peer =
                 new GroupView.Peer(protection != Protection.PEER_UNREACHABLE, CustodyState.ACTIVE, 1, protection);
         GroupView.Status status = new GroupView.Status(
@@ -60,7 +71,8 @@ public final class ApiSamples {
                 null,
                 null,
                 null,
-                0);
+                0,
+                isDeleted);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }
 

@@ -154,6 +154,7 @@ final class GroupRoutes {
                 status.forkTimeMillis(),
                 status.lastWriteTimeMillis(),
                 status.peerBranch(),
-                status.storedBytes());
+                status.storedBytes(),
+                status.deleted());
     }
 }

@@ -942,6 +942,9 @@ components:
           description: An estimate of the blocks in one replica, with backups and overwritten blocks that are not yet freed
           type: integer
           format: int64
+        deleted:
+          description: This side holds a deletion, and has no disks. If it survives a resync, the group is deleted in both regions
+          type: [boolean, 'null']
     PeerBranchStatus:
       description: How much of each side of a split the other region holds. The sizes are upper bounds
       type: object

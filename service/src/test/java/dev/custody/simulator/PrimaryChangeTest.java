@@ -12,12 +12,12 @@ import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.WriteRestriction;
 import dev.custody.simulation.CatalogStore;
+import dev.custody.simulation.NetworkFabric;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import dev.custody.simulation.NetworkFabric;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -66,7 +66,9 @@ class PrimaryChangeTest {
             network.healPartitions();
             seededPair.north.awaitFullReplication();
 
-            assertThat(sendRelease(seededPair, status)).as("outcome for seed=%d", seed).isEqualTo(Outcome.DONE);
+            assertThat(sendRelease(seededPair, status))
+                    .as("outcome for seed=%d", seed)
+                    .isEqualTo(Outcome.DONE);
         }
     }
 

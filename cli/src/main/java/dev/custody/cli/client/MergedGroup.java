@@ -51,7 +51,8 @@ public record MergedGroup(
             @Nullable Long lastWriteTimeMillis,
             @Nullable Double peerBranchAgeSeconds,
             @Nullable PeerBranchStatus peerBranch,
-            long storedBytes) {
+            long storedBytes,
+            boolean deleted) {
         /** Returns the data that this side would have yet to send if it survived. */
         public long countUnsentBytes() {
             return peerBranch == null ? divergedDataBytes : peerBranch.remainingBytes();
@@ -164,6 +165,7 @@ public record MergedGroup(
                 status.lastWriteTimeMillis(),
                 status.peerBranch() == null ? null : status.peerBranch().ageSeconds(),
                 status.peerBranch(),
-                status.storedBytes());
+                status.storedBytes(),
+                Boolean.TRUE.equals(status.deleted()));
     }
 }

@@ -65,7 +65,9 @@ final class GroupTable {
     }
 
     static String formatCustody(MergedGroup.@Nullable Side side) {
-        return side == null ? "?" : formatEnum(side.state()) + ", epoch " + side.epoch();
+        return side == null
+                ? "?"
+                : formatEnum(side.state()) + ", epoch " + side.epoch() + (side.deleted() ? ", deleted" : "");
     }
 
     /** Warns of the groups that a region listed without their state. */

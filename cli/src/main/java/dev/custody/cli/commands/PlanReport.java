@@ -49,6 +49,13 @@ record PlanReport(PlanEstimate estimate, List<Choice> choices) {
                 .toList());
     }
 
+    DeletedSurvivors findDeletedSurvivors() {
+        return new DeletedSurvivors(choices.stream()
+                .filter(Choice::keepsDeletedSide)
+                .map(choice -> choice.group().name())
+                .toList());
+    }
+
     String formatText() {
         return formatLargestRows() + "\n" + formatTotals();
     }

@@ -119,6 +119,7 @@ final class ResyncApplyCommand extends JobCommand {
         }
         UnwrittenSurvivors unwritten = report.findUnwrittenSurvivors();
         unwritten.printWarning(output);
+        report.findDeletedSurvivors().printWarning(output);
         confirmChange(unwritten.formatQuestion("Apply the plan to " + formatCount(survivors.size(), "group")));
     }
 

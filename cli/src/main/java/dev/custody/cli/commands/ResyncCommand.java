@@ -94,6 +94,7 @@ final class ResyncCommand extends JobSubmitCommand {
             output.printProgress(reseed ? preview.formatReseedText() : preview.formatText());
         }
         preview.findUnwrittenSurvivors().printWarning(output);
+        preview.findDeletedSurvivors().printWarning(output);
         JobRunner.Order shownOrder = order.withPeerEpochs(preview.mapSurvivorEpochs());
         if (changeOptions.confirmed || changeOptions.dryRun) {
             return shownOrder;

@@ -87,6 +87,7 @@ final class ResyncPlanCommand extends ClusterCommand {
         PlanReport report = new PlanReport(estimate, choices);
         output.printResult(report.createDocument(), () -> report.formatText() + formatNextStep(choices.size()));
         report.findUnwrittenSurvivors().printWarning(output);
+        report.findDeletedSurvivors().printWarning(output);
         return isComplete ? ExitCode.DONE : ExitCode.INCOMPLETE;
     }
 

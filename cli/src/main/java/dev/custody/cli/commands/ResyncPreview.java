@@ -62,6 +62,16 @@ record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGro
                 .toList());
     }
 
+    DeletedSurvivors findDeletedSurvivors() {
+        return new DeletedSurvivors(groups.stream()
+                .filter(group -> {
+                    MergedGroup.Side survivor = group.regions().get(survivingRegion);
+                    return survivor != null && survivor.deleted();
+                })
+                .map(MergedGroup::name)
+                .toList());
+    }
+
     private boolean keepsUnwrittenSide(MergedGroup group) {
         MergedGroup.Side survivor = group.regions().get(survivingRegion);
         MergedGroup.Side loser = group.regions().get(losingRegion);

@@ -44,6 +44,11 @@ public record PlanEstimate(Map<String, Long> linkBytesPerSecondByRegion) {
 
     /** A group with its survivor, which is null if the group is skipped. */
     public record Choice(SplitGroup group, @Nullable String survivor) {
+        public boolean keepsDeletedSide() {
+            GroupView.Status status = survivor == null ? null : group.regions().get(survivor);
+            return status != null && Boolean.TRUE.equals(status.deleted());
+        }
+
         /** Returns whether only the losing side has written since the fork, which suggests a mistake. */
         public boolean keepsUnwrittenSide() {
             String writtenRegion = group.findOnlyWrittenRegion();

@@ -177,6 +177,23 @@ final class PlanCommandsTest {
     }
 
     @Test
+    void namesGroupsWhoseSurvivorIsDeletedInPlanAndBeforeApplying() {
+        cluster.setGroups(
+                List.of(createSplit("gone", 1), createSplit("kept", 1)),
+                List.of(createView("gone", ACTIVE, 2, SPLIT, 1.0, 4096, true), createSplit("kept", 2)));
+        String expectedWarning = "in 1 group, the surviving side is deleted and has no disks: gone\n";
+
+        assertThat(cluster.runCommand("resync plan --split --keep south -o", file)
+                        .stderr())
+                .contains(expectedWarning);
+        assertThat(cluster.runCommand("resync apply", file).stderr()).contains(expectedWarning);
+        assertThat(cluster.runCommand("resync --split --stand-down north").stderr())
+                .contains(expectedWarning, "active, epoch 2, deleted");
+        assertThat(cluster.runCommand("resync --split --stand-down south").stderr())
+                .doesNotContain("has no disks");
+    }
+
+    @Test
     void namesGroupsWhoseSurvivorHasWrittenNothingInPlanAndBeforeApplying() throws IOException {
         setOneSidedWrites();
         String expectedWarning =

@@ -186,7 +186,8 @@ final class PlanFileTest {
                 0L,
                 1_000L,
                 null,
-                0);
+                0,
+                false);
     }
 
     private static String mapLines(String text, UnaryOperator<String> change) {

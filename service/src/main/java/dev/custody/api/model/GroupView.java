@@ -34,6 +34,7 @@ public record GroupView(
      * @param priority null, and {@code labels} empty, until the group's definition has reached this region
      * @param lastWriteTimeMillis null if there has been no write since the creation, or since the region was last standby
      * @param peerBranch null unless the group is split
+     * @param deleted whether this side holds a deletion, and so has no disks; null from an earlier release
      */
     public record Status(
             CustodyState state,
@@ -56,7 +57,8 @@ public record GroupView(
             @Nullable Long forkTimeMillis,
             @Nullable Long lastWriteTimeMillis,
             @Nullable PeerBranchStatus peerBranch,
-            long storedBytes) {}
+            long storedBytes,
+            @Nullable Boolean deleted) {}
 
     public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
 }

@@ -145,7 +145,8 @@ final class HistoryBuilder {
                 null,
                 null,
                 peerBranch,
-                0);
+                0,
+                false);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }
 
