@@ -53,14 +53,17 @@ public final class SmallVolumes implements AfterEachCallback {
         }
     }
 
-    public void leaveFreeBytes(LocalNode node, long freeBytes) throws Exception {
-        long fillerBytes = Files.getFileStore(node.dataDirectory()).getUsableSpace() - freeBytes;
-        cluster.runProgram(
-                        "fallocate",
-                        "--length",
-                        Long.toString(fillerBytes),
-                        getFillerFile(node).toString())
-                .assertSuccess();
+    /** Measures again if the node takes more than {@code freeBytes} between the measurement and the allocation. */
+    public void leaveFreeBytes(LocalNode node, long freeBytes) {
+        Operator.awaitCondition("the filler is allocated").untilAsserted(() -> {
+            long fillerBytes = Files.getFileStore(node.dataDirectory()).getUsableSpace() - freeBytes;
+            cluster.runProgram(
+                            "fallocate",
+                            "--length",
+                            Long.toString(fillerBytes),
+                            getFillerFile(node).toString())
+                    .assertSuccess();
+        });
     }
 
     /** Returns the previous limit. */
