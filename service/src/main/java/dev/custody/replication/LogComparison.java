@@ -167,13 +167,14 @@ final class LogComparison {
         return enough;
     }
 
-    /** Damaged copies are passed over like wiped ones, if enough others remain. */
+    /** Damaged copies are passed over like wiped ones, if enough others remain. After a region recovery, those may be outdated. */
     private NodeId findWinner() {
         List<CopyReport> undamaged = candidates.values().stream()
                 .filter(candidate -> !candidate.log().damaged())
                 .toList();
-        Collection<CopyReport> eligible =
-                countInSyncCopies(undamaged) >= Placements.MIN_COPY_COUNT ? undamaged : candidates.values();
+        boolean ignoresDamaged =
+                !placement.recovery().awaitsAllNodes() && countInSyncCopies(undamaged) >= Placements.MIN_COPY_COUNT;
+        Collection<CopyReport> eligible = ignoresDamaged ? undamaged : candidates.values();
         Comparator<LogReport> byLog =
                 Comparator.comparing(LogReport::getLastPosition).thenComparing(report -> !report.damaged());
         Comparator<NodeId> byPreference =

@@ -213,6 +213,9 @@ class RecoveryTest extends GroupFixture {
         region.getNode("n3").replaceVolume(new InMemoryVolume());
         startNodes("n3");
         assertGroupStallsForSeconds(50);
+        assertThat(GroupRecovery.listEmptiedMembers(
+                        getPlacement(), region.surveyCopies(getPlacement(), listInSyncNames())))
+                .containsExactly("n3");
     }
 
     @Test

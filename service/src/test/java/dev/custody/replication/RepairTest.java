@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.custody.model.Blocks;
+import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
@@ -117,6 +118,32 @@ class RepairTest extends GroupFixture {
         assertEquals(List.of("n1", "n2"), listInSyncNames());
         startNodes("n2");
         region.waitForConvergence();
+    }
+
+    @Test
+    void regionRecoveryDoesNotPassOverDamagedCopyForOutdatedOnes() {
+        List<Placement> catalogBackup = region.getCatalog().listPlacements();
+        cutPower("n1");
+        region.getCatalog().setReplicas(groupId, List.of("n3", "n2", "n4"));
+        region.waitForConvergence();
+        cutPower("n2");
+        region.commitWrites(groupId, 5);
+        runForSeconds(30);
+        damageIndexes("n3");
+        cutPower("n4");
+        startNodes("n3", "n4");
+        region.waitUntil("n3 leads", () -> region.listPrimaries(groupId).contains(region.getNode("n3")));
+        cutPower("n4");
+        assertFalse(region.getNode("n3").findStateMachine(groupId).verifyBlocks());
+        runForSeconds(20);
+        cutPower("n3", "n5");
+        region.getNode("n4").replaceVolume(new InMemoryVolume());
+        region.getCatalog().recoverRegion(catalogBackup);
+
+        startNodes("n1", "n2", "n3", "n4", "n5");
+        region.waitUntil("the comparison ends", () -> !getPlacement().recovery().awaitsAllNodes());
+
+        assertEquals(region.getNode("n3").getNodeId(), getPlacement().primary());
     }
 
     @Test

@@ -233,15 +233,19 @@ final class ReplicaRegion {
     GroupRecovery.Plan planRecovery(UUID groupId, Set<String> lostNodes, boolean acceptDataLoss) {
         Placement placement = catalog.getPlacement(groupId);
         var recovery = new GroupRecovery(placement, catalog.listStorageNodes(), lostNodes);
+        return recovery.planRecovery(surveyCopies(placement, recovery.listSurveyedNodes()), acceptDataLoss);
+    }
+
+    Map<String, CopyReport> surveyCopies(Placement placement, List<String> nodeNames) {
         ReplicaNode node = nodes.values().stream()
                 .filter(candidate -> candidate.getLoop().isRunning())
                 .findFirst()
                 .orElseThrow();
         var reports = CompletableFuture.supplyAsync(
-                        () -> node.getManager().surveyCopies(placement, recovery.listSurveyedNodes()), node.getLoop())
+                        () -> node.getManager().surveyCopies(placement, nodeNames), node.getLoop())
                 .thenCompose(Function.identity());
         waitUntil("the survey ends", reports::isDone);
-        return recovery.planRecovery(reports.join(), acceptDataLoss);
+        return reports.join();
     }
 
     /** Keeps a node from learning of new terms, while its heartbeats and lease requests are still answered. */
