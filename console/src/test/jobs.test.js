@@ -9,7 +9,10 @@ import { startSuite } from './suite.js';
 const GROUP_NAMES = ['contested', 'refused', 'orders', 'billing'];
 const DELTA_BYTES = 32 << 20;
 
-const { cluster, openTab, testPage } = await startSuite(GROUP_NAMES.map((name) => ({ name })));
+// The faults hit one transfer with split mirroring, and one without.
+const { cluster, openTab, testPage } = await startSuite(
+  GROUP_NAMES.map((name) => ({ name, split_mirroring: name !== 'billing' })),
+);
 
 /** @param {Page} page @param {Record<string, number>} priorityByGroup */
 async function waitForPriorities(page, priorityByGroup) {
