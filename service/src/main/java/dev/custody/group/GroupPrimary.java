@@ -212,8 +212,13 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         }
     }
 
+    /** Returns whether a new client or server would escape the checks that a restore in place is making. */
+    private boolean isRestoreImminent() {
+        return clientCheck.defersAttaches() || changes.isAwaitingPeerForRestore();
+    }
+
     private void attachDisk(GroupRequest.Attach request, Consumer<GroupReply> respond, Runnable retryLater) {
-        if (request.backupId() == null && clientCheck.defersAttaches()) {
+        if (request.backupId() == null && isRestoreImminent()) {
             retryLater.run();
             return;
         }
@@ -258,7 +263,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         stallDetector.sampleProgress(nowMillis);
         // A restore in place checks the peer and the clients after its servers have stopped, which must not restart
         // meanwhile.
-        if (!changes.keepsServersStopped() && !clientCheck.defersAttaches()) {
+        if (!isRestoreImminent()) {
             servers.advance(nowMillis, mirror.isPeerReachable());
         }
         failoverSource.advance();

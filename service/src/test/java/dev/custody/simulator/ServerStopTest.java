@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.JobParameters;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupRequest;
@@ -108,6 +109,46 @@ class ServerStopTest {
 
         assertThat(droppedCount.get()).isGreaterThan(20);
         assertThat(host.listAllAppenders()).hasSize(appenderCount);
+    }
+
+    @Test
+    void refusesRestoreAfterCutDuringItsLastCheckForClients() {
+        String backupId = createBackupAndFailBack();
+        startServer();
+        var droppedCount = new AtomicInteger();
+        north.region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof GroupMessage.ClientsAnswer
+                        && host.listAdoptedInstances().isEmpty()
+                        && droppedCount.incrementAndGet() <= 10);
+        pair.link.setDropFilter(_ -> droppedCount.get() > 0);
+
+        assertThat(runChange(JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId))
+                        .reason())
+                .isEqualTo(RefusalReason.PEER_UNREACHABLE);
+    }
+
+    @Test
+    void defersAttachWhileRestoreWaitsForLastAnswerOfPeer() {
+        String backupId = createBackupAndFailBack();
+        startServer();
+        long epoch = north.awaitStatus(GROUP_NAME).epoch();
+        String diskName =
+                north.awaitDetail(GROUP_NAME).spec().listDisks().getFirst().name();
+        pair.link.setDropFilter(_ -> host.listAdoptedInstances().isEmpty());
+        var restore =
+                new JobParameters(JobAction.RESTORE_IN_PLACE, false, GROUP_NAME, JobTarget.selectBackup(backupId));
+        north.operator().submitJob(restore, north.awaitStatus(GROUP_NAME), null);
+        pair.scheduler.runUntil(
+                "the server has stopped", () -> host.listAdoptedInstances().isEmpty(), Site.RECOVERY_TIMEOUT);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        var attach = north.region().callGroup(GROUP_NAME, new GroupRequest.Attach(diskName, null, null));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        pair.link.setDropFilter(_ -> false);
+        pair.scheduler.runUntil("the attach is answered", attach::isDone, Site.RECOVERY_TIMEOUT);
+
+        assertThat(attach.join().attachment().activeSinceEpoch()).isGreaterThan(epoch);
     }
 
     @Test

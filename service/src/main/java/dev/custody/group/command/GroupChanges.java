@@ -61,8 +61,8 @@ public final class GroupChanges {
         this.clientCheck = clientCheck;
     }
 
-    /** Returns whether a restore in place has stopped the servers, and waits for the peer's answer. */
-    public boolean keepsServersStopped() {
+    /** Returns whether a restore in place has stopped the servers and checked the clients, and waits for the peer's answer. */
+    public boolean isAwaitingPeerForRestore() {
         return runningFinalPeerCheckCount > 0;
     }
 
@@ -303,28 +303,29 @@ public final class GroupChanges {
                 .orElse(null);
     }
 
-    /** A peer that has answered the first check must answer again, because it can take over while the servers stop. */
+    /** A peer that has answered the first check must answer again, because it can take over during any of the waits. */
     private void restoreInPlace(
             AttemptRun run,
             StoredBackup backup,
             boolean force,
             Supplier<@Nullable Refusal> check,
             boolean hasPeerAnswered) {
-        runWithStoppedServers(run, check, unstoppedServers -> {
-            Runnable restore = () ->
-                    runWithoutUnmanagedClients(run, force, check, () -> logRestore(run, backup, unstoppedServers));
-            if (hasPeerAnswered && !run.attempt().dryRun()) {
-                runningFinalPeerCheckCount++;
-                mirror.awaitFreshReport(null, report -> {
-                    runningFinalPeerCheckCount--;
-                    if (isAllowed(run, check) && isAllowed(run, () -> rules.checkRestoreAgainstPeer(report))) {
-                        restore.run();
+        runWithStoppedServers(
+                run,
+                check,
+                unstoppedServers -> runWithoutUnmanagedClients(run, force, check, () -> {
+                    if (!hasPeerAnswered || run.attempt().dryRun()) {
+                        logRestore(run, backup, unstoppedServers);
+                        return;
                     }
-                });
-            } else {
-                restore.run();
-            }
-        });
+                    runningFinalPeerCheckCount++;
+                    mirror.awaitFreshReport(null, report -> {
+                        runningFinalPeerCheckCount--;
+                        if (isAllowed(run, check) && isAllowed(run, () -> rules.checkRestoreAgainstPeer(report))) {
+                            logRestore(run, backup, unstoppedServers);
+                        }
+                    });
+                }));
     }
 
     private void logRestore(AttemptRun run, StoredBackup backup, StopResult unstoppedServers) {
