@@ -11,6 +11,9 @@ format, and is installed as damaged, so nothing is rebuilt from it. Such an imag
   gone on without an intact member that was merely down.
 - While the primary is damaged, a move does not remove the old member.
 
+An independent, model-run test then found that one damaged data block, or a missing base file, still stopped the image: a replica that is marked as damaged repairs no
+block, so it never records one as lost. Such blocks now count as unreadable ranges too.
+
 **Rejected.** Lost-block markers for the range would make the copy count as intact, and the range can span terabytes. Reading the range from a replica whose damage is
 elsewhere needs a repair protocol for extents.
 

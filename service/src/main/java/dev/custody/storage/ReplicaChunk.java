@@ -12,7 +12,7 @@ import java.util.List;
  * @param machineStatePart the next bytes of the state machine's state, which may be too large for one message
  * @param hasLostBlocks whether some blocks are known to fail their checksums
  * @param last whether this chunk completes the copy; every export has such a chunk
- * @param unreadableRanges in address order, the ranges for which a damaged index hides the layer's writes
+ * @param unreadableRanges in address order, the ranges for which damage hides the layer's writes
  */
 public record ReplicaChunk(
         @Wire(1) long sequenceNumber,

@@ -13,7 +13,7 @@ public interface ReplicaExport {
     /** Lets damaged blocks at these addresses pass with their recorded checksums, so that they stay detectable. */
     void setLostAddresses(LongPredicate isLostAddress);
 
-    /** Lets the range of a damaged index pass as {@link ReplicaChunk#unreadableRanges}. Called before the first request. */
+    /** Lets damaged blocks, and the range of a damaged index, pass as {@link ReplicaChunk#unreadableRanges}. Called before the first request. */
     void skipDamagedIndexes();
 
     /**

@@ -119,15 +119,15 @@ final class DiskReplicaExport implements ReplicaExport {
             context.loop().execute(slot::finishScan);
         }
         BlockReader reader = new BlockReader(context);
+        BlockReader.Result result = reader.readBatch(step);
         List<DamagedBlocks> unreadableRanges = List.of();
         if (skipsDamage) {
-            unreadableRanges = reader.listUnreadableRanges(step).stream()
+            unreadableRanges = reader.listUnreadableRanges(step, result.damagedBlocks()).stream()
                     .map(range -> new DamagedBlocks(layer.layerId(), range.startAddress(), range.endAddress()))
                     .toList();
         } else {
             reader.verifyHoles(step);
         }
-        BlockReader.Result result = reader.readBatch(step);
         boolean hasLostBlocks = !result.damagedBlocks().isEmpty();
         return new ChunkRead(
                 new ReplicaChunk(
@@ -138,7 +138,7 @@ final class DiskReplicaExport implements ReplicaExport {
                         hasLostBlocks,
                         isLast,
                         unreadableRanges),
-                result.damagedBlocks());
+                skipsDamage ? List.of() : result.damagedBlocks());
     }
 
     private byte[] takeMachineStatePart() {

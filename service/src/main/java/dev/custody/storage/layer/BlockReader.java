@@ -83,9 +83,10 @@ public final class BlockReader {
         step.holes().forEach(this::verifyHole);
     }
 
-    /** Lists, in address order, the step's unreadable ranges and the holes that {@link #verifyHoles} would refuse. */
-    public List<Mapping> listUnreadableRanges(MergeScan.Step step) {
+    /** Lists, in address order, the step's unreadable ranges, its {@code damagedBlocks} and the holes that {@link #verifyHoles} would refuse. */
+    public List<Mapping> listUnreadableRanges(MergeScan.Step step, List<Mapping.Data> damagedBlocks) {
         List<Mapping> ranges = new ArrayList<>(step.unreadable());
+        ranges.addAll(damagedBlocks);
         for (Mapping.Hole hole : step.holes()) {
             try {
                 verifyHole(hole);
@@ -94,7 +95,13 @@ public final class BlockReader {
             }
         }
         ranges.sort(Comparator.comparingLong(Mapping::startAddress));
-        return ranges;
+        List<Mapping> joined = new ArrayList<>();
+        for (Mapping range : ranges) {
+            boolean isAdjacent = !joined.isEmpty() && joined.getLast().endAddress() == range.startAddress();
+            joined.add(new Mapping.Unreadable(
+                    (isAdjacent ? joined.removeLast() : range).startAddress(), range.endAddress()));
+        }
+        return joined;
     }
 
     public static CorruptDataException describeDamage(List<Mapping.Data> damagedBlocks, long layerId) {

@@ -100,11 +100,8 @@ public final class MergeScan {
                 remainingBlockCount -= data.countBlocks();
             } else if (mapping instanceof Mapping.Hole hole) {
                 holes.add(hole);
-            } else if (mapping instanceof Mapping.Unreadable) {
-                boolean isAdjacent =
-                        !unreadable.isEmpty() && unreadable.getLast().endAddress() == address;
-                long rangeStartAddress = isAdjacent ? unreadable.removeLast().startAddress() : address;
-                unreadable.add(new Mapping.Unreadable(rangeStartAddress, mapping.endAddress()));
+            } else if (mapping instanceof Mapping.Unreadable range) {
+                unreadable.add(range);
             }
             address = mapping.endAddress();
         }

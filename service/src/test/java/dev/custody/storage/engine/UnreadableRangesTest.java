@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy of a replica with damaged indexes fails each read that it cannot answer correctly. */
 class UnreadableRangesTest {
@@ -44,6 +46,23 @@ class UnreadableRangesTest {
 
         assertThat(readVersions(secondCopy, 1)).isEqualTo(expectedVersions);
         assertThat(readVersions(secondCopy, ROOT)).isEqualTo(readVersions(source, ROOT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyFailsTheReadsOfDamagedBlocks(boolean isFileMissing) {
+        var volume = new InMemoryVolume();
+        var source = new StoreFixture(volume, StorageOptions.SMALL);
+        source.write(ROOT, TestBlocks.createData(0, 20, 1));
+        source.finishBackgroundWork();
+        if (isFileMissing) {
+            volume.deleteFile(source.getOnlyFile(FileKind.BASE_DATA));
+        } else {
+            volume.flipBit(source.getOnlyFile(FileKind.BASE_DATA), 0);
+        }
+        source.restart();
+
+        assertThat(readVersions(copyReplica(source), ROOT)).contains(UNREADABLE).isEqualTo(readVersions(source, ROOT));
     }
 
     @Test
@@ -123,7 +142,6 @@ class UnreadableRangesTest {
         var volume = new InMemoryVolume();
         var target = new StoreFixture(volume, StorageOptions.SMALL);
         ReplicaExport export = source.getGroup().startExport();
-        export.setLostAddresses(_ -> true);
         export.skipDamagedIndexes();
         ReplicaImport copy = target.getStore().startImport(StoreFixture.GROUP_ID, export.getHeader());
         ReplicaChunk chunk;
