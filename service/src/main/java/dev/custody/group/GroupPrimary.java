@@ -89,7 +89,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.scans(),
                 shard.ticker(),
                 shard.linkViews(),
-                shard.branchBudget());
+                shard.branchBudget(),
+                shard.reserveLocks());
         this.lag = new LagControl(context, mirror, shard.transfers());
         this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
         this.commands = new CustodyCommands(context, mirror, servers, shard.reservations(), shard.branchBudget());

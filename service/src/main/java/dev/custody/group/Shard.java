@@ -1,7 +1,6 @@
 package dev.custody.group;
 
 import dev.custody.custody.PeerRecord;
-import dev.custody.group.command.SpaceReservations;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.BranchBudget;
@@ -10,6 +9,7 @@ import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
+import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.primary.WriteAdmission;
 import dev.custody.group.rpc.AttachmentLister;
 import dev.custody.group.rpc.AttachmentQueries;
@@ -66,6 +66,8 @@ public final class Shard {
                 deferredTasks,
                 new ScanQueue(context.loop(), store),
                 reservations,
+                SpaceReservations.createLocks(
+                        context.loop(), context.regionNetwork(), branchLoad.getReserveLockCount()),
                 new BranchBudget(context.loop(), store, context.catalog(), branchLoad, reservations::getTotalBytes),
                 ticker,
                 new LinkViews(context.loop(), context.regionNetwork(), context.linkNetwork(), ticker),
@@ -93,6 +95,7 @@ public final class Shard {
         services.ticker().start();
         services.branchBudget().start();
         services.reservations().start();
+        services.reserveLocks().start();
     }
 
     public ReplicaManager getReplicaManager() {
@@ -134,11 +137,16 @@ public final class Shard {
             case GroupMessage.ForwardedAnswer forwarded ->
                 deferReport(forwarded.answer(), () -> deliverForwardedAnswer(sender.name(), forwarded));
             case GroupMessage.SpaceReservation request ->
-                services.reservations().handleReservation(sender.name(), request);
-            case GroupMessage.SpaceAnswer answer -> services.reservations().handleAnswer(sender.name(), answer);
+                selectReservations(request.isLock()).handleReservation(sender.name(), request);
+            case GroupMessage.SpaceAnswer answer ->
+                selectReservations(answer.isLock()).handleAnswer(sender.name(), answer);
             case GroupMessage.LinkQuery _ -> services.linkViews().answerQuery(sender.name());
             case GroupMessage.LinkAnswer answer -> services.linkViews().handleAnswer(sender.name(), answer);
         }
+    }
+
+    private SpaceReservations selectReservations(boolean isLock) {
+        return isLock ? services.reserveLocks() : services.reservations();
     }
 
     private void handleCall(NodeId sender, GroupMessage.Call call) {

@@ -1,12 +1,12 @@
 package dev.custody.group;
 
-import dev.custody.group.command.SpaceReservations;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
+import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.primary.WriteAdmission;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.GroupClient;
@@ -26,6 +26,7 @@ record ShardServices(
         DeferredTasks deferredTasks,
         ScanQueue scans,
         SpaceReservations reservations,
+        SpaceReservations reserveLocks,
         BranchBudget branchBudget,
         PrimaryTicker ticker,
         LinkViews linkViews,

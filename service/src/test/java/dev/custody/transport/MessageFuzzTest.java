@@ -131,8 +131,8 @@ final class MessageFuzzTest {
                         new RelayMessage.Envelope(RawPeer.ID, "a", true, new byte[] {1, 2, 3}),
                         new RelayMessage.RouteProbe(RawPeer.ID, "a", true),
                         new GroupMessage.LinkAnswer(true, List.of("south-1")),
-                        new GroupMessage.SpaceReservation(id, 1, 1),
-                        new GroupMessage.SpaceAnswer(1, -1, false),
+                        new GroupMessage.SpaceReservation(id, 1, 1, false),
+                        new GroupMessage.SpaceAnswer(1, -1, false, false),
                         new GroupMessage.ClientsQuery(1, "g"),
                         new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
                         new GroupMessage.Call(

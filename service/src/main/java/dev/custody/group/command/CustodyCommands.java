@@ -15,6 +15,7 @@ import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.primary.StopResult;
 import dev.custody.group.rpc.GroupReply;

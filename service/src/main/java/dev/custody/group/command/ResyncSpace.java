@@ -2,6 +2,7 @@ package dev.custody.group.command;
 
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.PeerBranch;
 import java.util.function.LongConsumer;

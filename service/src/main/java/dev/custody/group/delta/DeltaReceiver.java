@@ -4,6 +4,7 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ScanQueue;
+import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
@@ -32,6 +33,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     private final ScanQueue scans;
     private final PeerChannel channel;
     private final BranchBudget budget;
+    private final ReserveLock reserveLock;
     private final ChunkReceiver chunks;
     private final CopyTarget copyTarget;
     private final ChunkReceiver copyChunks;
@@ -43,12 +45,14 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
             PeerChannel channel,
             TransferScheduler transfers,
             ScanQueue scans,
-            BranchBudget budget) {
+            BranchBudget budget,
+            SpaceReservations reserveLocks) {
         this.context = context;
         this.scans = scans;
         this.channel = channel;
         this.chunks = new ChunkReceiver(context, this, transfers);
         this.budget = budget;
+        this.reserveLock = new ReserveLock(context, reserveLocks);
         this.copyTarget = new CopyTarget(context, channel, budget, () -> canBranchGrow(context.getProposed()));
         this.copyChunks = new ChunkReceiver(context, copyTarget, transfers);
     }
@@ -88,11 +92,11 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     }
 
     /**
-     * See {@link PeerReport#maxFreeingDeltaBytes}. The other half of the space covers the delta's overhead, or a concurrent
-     * one. A resync frees nothing, because the backup keeps the fork's blocks.
+     * See {@link PeerReport#maxFreeingDeltaBytes}. The other half of the space covers the delta's overhead.
+     * A resync frees nothing, because the backup keeps the fork's blocks.
      */
     public long computeMaxFreeingDeltaBytes() {
-        return hasSpace() || context.getCommitted().getCustody().atFork()
+        return hasSpace() || context.getCommitted().getCustody().atFork() || reserveLock.isRefused()
                 ? 0
                 : context.getLog().getMinExtendedBytes() / 2;
     }
@@ -117,12 +121,14 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     public void stop() {
         chunks.stop();
         copyChunks.stop();
+        reserveLock.releaseLock();
     }
 
     public void advance(long nowMillis) {
         chunks.advance(nowMillis);
         copyChunks.advance(nowMillis);
         copyTarget.advance();
+        reserveLock.releaseIfIdle(nowMillis);
     }
 
     @Override
@@ -133,6 +139,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         }
         if (chunk.completed() != null) {
             Failpoint.BEFORE_DELTA_COMMIT.notifyHandler(context.getGroupId());
+            reserveLock.releaseLock();
         }
         return new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed());
     }
@@ -168,7 +175,9 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     @Override
     public boolean requestSpace(boolean freesSpace) {
         return context.getLog().requestSpace(1)
-                || (freesSpace && context.getLog().getMinExtendedBytes() > 0);
+                || (freesSpace
+                        && reserveLock.tryAcquireLock()
+                        && context.getLog().getMinExtendedBytes() > 0);
     }
 
     private boolean allowsSender(GroupState state, Delta delta) {

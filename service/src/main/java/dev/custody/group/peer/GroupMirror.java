@@ -13,6 +13,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -84,7 +85,8 @@ public final class GroupMirror {
             ScanQueue scans,
             PrimaryTicker ticker,
             LinkViews linkViews,
-            BranchBudget budget) {
+            BranchBudget budget,
+            SpaceReservations reserveLocks) {
         this.context = context;
         this.ticker = ticker;
         this.localReport = new LocalReport(context, this, servers);
@@ -99,7 +101,7 @@ public final class GroupMirror {
                 this::getPeerLogIndex);
         this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers, budget);
         this.responder = new QueryResponder(context, link, sender, localReport::buildReport);
-        this.receiver = new DeltaReceiver(context, channel, transfers, scans, budget);
+        this.receiver = new DeltaReceiver(context, channel, transfers, scans, budget, reserveLocks);
         this.copyQueue = new CopyQueue(context, channel, transfers, budget);
         this.branch = new BranchLifecycle(context, channel, budget);
         this.startMillis = context.getLoop().getMonotonicMillis();

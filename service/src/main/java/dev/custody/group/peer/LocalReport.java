@@ -34,6 +34,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
             long epochFloor,
             boolean isProtected,
             boolean hasSpace,
+            boolean acceptsFreeingDelta,
             boolean hasFollower,
             List<String> stalledNodes,
             @Nullable UUID standbySnapshotId,
@@ -54,6 +55,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 state.getCustody().epochFloor(),
                 mirror.computeProtection() == Protection.PROTECTED,
                 mirror.getReceiver().hasSpace(),
+                mirror.getReceiver().computeMaxFreeingDeltaBytes() > 0,
                 !context.getLog().listSuccessorNodes().isEmpty(),
                 mirror.getChannel().listStalledReplicas(),
                 // The answer tells a standby how old each snapshot is, without comparing the regions' clocks.

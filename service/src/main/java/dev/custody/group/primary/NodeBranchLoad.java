@@ -10,6 +10,7 @@ public final class NodeBranchLoad {
     final Map<String, Long> discardableBytesByNodeName = new ConcurrentHashMap<>();
 
     private final AtomicLong resyncReservedBytes = new AtomicLong();
+    private final AtomicLong reserveLockCount = new AtomicLong();
     final AtomicLong lastStandDownMillis = new AtomicLong(Long.MIN_VALUE);
     final AtomicLong lastSplitMillis = new AtomicLong(Long.MIN_VALUE);
     final AtomicLong lastResyncChunkMillis = new AtomicLong(Long.MIN_VALUE);
@@ -17,5 +18,9 @@ public final class NodeBranchLoad {
     /** The space that all shards have set aside for resyncs on the volume that they share. */
     public AtomicLong getResyncReservedBytes() {
         return resyncReservedBytes;
+    }
+
+    public AtomicLong getReserveLockCount() {
+        return reserveLockCount;
     }
 }

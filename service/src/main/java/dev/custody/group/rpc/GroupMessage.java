@@ -84,12 +84,17 @@ public sealed interface GroupMessage extends Message {
     record ForwardedAnswer(
             @Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyAnswer answer) implements GroupMessage {}
 
-    /** Replaces the space that a member sets aside for the group's resync. A {@code queryId} of 0 needs no answer. */
+    /**
+     * Replaces the space that a member sets aside for the group's resync. A {@code queryId} of 0 needs no answer.
+     *
+     * @param isLock whether it is for the lock on the member's reserve instead, here and in the answer
+     */
     @Wire(121)
     record SpaceReservation(
             @Wire(1) UUID groupId,
             @Wire(2) long byteCount,
-            @Wire(3) long queryId) implements GroupMessage {}
+            @Wire(3) long queryId,
+            @Wire(4) boolean isLock) implements GroupMessage {}
 
     /**
      * A member's space for a reservation that it has recorded.
@@ -101,7 +106,8 @@ public sealed interface GroupMessage extends Message {
     record SpaceAnswer(
             @Wire(1) long queryId,
             @Wire(2) long unreservedBytes,
-            @Wire(3) boolean isAmple) implements GroupMessage {}
+            @Wire(3) boolean isAmple,
+            @Wire(4) boolean isLock) implements GroupMessage {}
 
     /** Asks another node of the region which nodes of the peer region it reaches. */
     @Wire(111)

@@ -1,4 +1,4 @@
-package dev.custody.group.command;
+package dev.custody.group.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.custody.group.command;
+package dev.custody.group.primary;
 
 import dev.custody.group.rpc.GroupMessage.SpaceAnswer;
 import dev.custody.group.rpc.GroupMessage.SpaceReservation;
@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -52,16 +53,32 @@ public final class SpaceReservations {
 
     private final EventLoop loop;
     private final Network network;
-    private final ShardStore store;
+    private final LongSupplier availableBytesSource;
+    private final boolean isLock;
     private final AtomicLong nodeTotalBytes;
     private final Map<UUID, Reservation> reservationsByGroup = new HashMap<>();
     private final Map<Long, Query> queries = new HashMap<>();
     private long lastQueryId;
 
     public SpaceReservations(EventLoop loop, Network network, ShardStore store, AtomicLong nodeTotalBytes) {
+        this(loop, network, store::getAvailableBytes, nodeTotalBytes, false);
+    }
+
+    /** Returns an instance in which each node has one byte, so that a granted reservation of it excludes all others. */
+    public static SpaceReservations createLocks(EventLoop loop, Network network, AtomicLong nodeLockCount) {
+        return new SpaceReservations(loop, network, () -> 1, nodeLockCount, true);
+    }
+
+    private SpaceReservations(
+            EventLoop loop,
+            Network network,
+            LongSupplier availableBytesSource,
+            AtomicLong nodeTotalBytes,
+            boolean isLock) {
         this.loop = loop;
         this.network = network;
-        this.store = store;
+        this.availableBytesSource = availableBytesSource;
+        this.isLock = isLock;
         this.nodeTotalBytes = nodeTotalBytes;
     }
 
@@ -74,26 +91,27 @@ public final class SpaceReservations {
         return nodeTotalBytes.get();
     }
 
-    long countBytesOfOtherGroups(UUID groupId) {
+    public long countBytesOfOtherGroups(UUID groupId) {
         Reservation own = reservationsByGroup.get(groupId);
         return getTotalBytes() - (own == null ? 0 : own.byteCount());
     }
 
     /** Replaces the group's reservation on all {@code members}. A {@code byteCount} of 0 ends it. */
-    void reserveSpace(UUID groupId, List<NodeId> members, long byteCount) {
+    public void reserveSpace(UUID groupId, List<NodeId> members, long byteCount) {
         recordReservation(groupId, byteCount);
-        sendToOtherMembers(members, new SpaceReservation(groupId, byteCount, 0));
+        sendToOtherMembers(members, new SpaceReservation(groupId, byteCount, 0, isLock));
     }
 
     /**
      * Like {@link #reserveSpace}, and passes on the space that enough members had beside other groups' reservations. The
      * request fits where that reaches {@code neededBytes}. {@code callback} can run inside this call.
      */
-    void requestSpace(UUID groupId, List<NodeId> members, long byteCount, long neededBytes, LongConsumer callback) {
+    public void requestSpace(
+            UUID groupId, List<NodeId> members, long byteCount, long neededBytes, LongConsumer callback) {
         startQuery(new Query(groupId, members, byteCount, neededBytes, false, new HashMap<>(), callback));
     }
 
-    boolean hasPendingQuery(UUID groupId) {
+    public boolean hasPendingQuery(UUID groupId) {
         return queries.values().stream().anyMatch(query -> query.groupId().equals(groupId));
     }
 
@@ -135,7 +153,7 @@ public final class SpaceReservations {
         long queryId = ++lastQueryId;
         queries.put(queryId, query);
         loop.schedule(ANSWER_TIMEOUT, () -> finishQuery(queryId));
-        var request = new SpaceReservation(query.groupId(), query.byteCount(), queryId);
+        var request = new SpaceReservation(query.groupId(), query.byteCount(), queryId, isLock);
         sendToOtherMembers(query.members(), request);
         recordReservation(query.groupId(), query.byteCount());
         handleAnswer(network.getLocalNode().name(), createAnswer(request));
@@ -143,12 +161,13 @@ public final class SpaceReservations {
 
     /** {@code request} has been recorded. The unreserved space can be negative. */
     private SpaceAnswer createAnswer(SpaceReservation request) {
-        long availableBytes = store.getAvailableBytes();
+        long availableBytes = availableBytesSource.getAsLong();
         long totalBytes = getTotalBytes();
         return new SpaceAnswer(
                 request.queryId(),
                 availableBytes - (totalBytes - request.byteCount()),
-                totalBytes <= availableBytes / 2);
+                totalBytes <= availableBytes / 2,
+                isLock);
     }
 
     private void finishQuery(long queryId) {
