@@ -13,7 +13,8 @@ halted. Without inodes the volume still showed free space, so the next new file 
 **ZooKeeper.** Its log and its snapshots still halted the node in those 100 ms. It pads its log with a hole, so each new page needed space. `DurableSnapLog` now
 allocates the padded file before each commit, and retries that and a snapshot in the same way. Retrying the log's own write was rejected: after a partial write, its
 buffer would repeat bytes and corrupt the log. An earlier test failed one `write` whatever was allocated, which only such a retry could pass; `FullVolumeSnapLogTest`
-replaces it with a full tmpfs.
+replaces it with a full tmpfs. A model-run review then found that an append creates and pads the file before any commit. The first append of a file is now retried,
+and each commit allocates 2 MiB beyond the padding while 16 MiB are free. Only transactions that outgrow the allocation can still fail in an append.
 
 **Limit.** A failed sync must halt the node, because Linux drops the pages. A copy-on-write file system can refuse a write to allocated space, which halts it once too.
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
@@ -20,8 +21,15 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * snapshot it refuses its log, so a power loss could take the database of every member at once.
  */
 class DurableSnapLog extends FileTxnSnapLog {
+    /** Covers the log's next padding, which ZooKeeper adds inside an append. */
+    private static final long ALLOCATED_EXTRA_BYTES = 2 << 20;
+
+    /** Below this free space, the node's store needs what is left. */
+    private static final long MIN_FREE_BYTES_FOR_EXTRA = 16 << 20;
+
     private final Consumer<Throwable> fatalHandler;
     private final FileVolume logVolume;
+    private volatile boolean isLogOpen;
 
     DurableSnapLog(Path directory, Consumer<Throwable> fatalHandler) throws IOException {
         super(directory.toFile(), directory.toFile());
@@ -37,6 +45,31 @@ class DurableSnapLog extends FileTxnSnapLog {
         File snapshot = Allocation.retryAllocation(() -> super.save(dataTree, sessionsWithTimeouts, true));
         syncDirectory(getSnapDir().toPath());
         return snapshot;
+    }
+
+    /** The first transaction of a log file can be repeated, because ZooKeeper then creates the file anew. */
+    @Override
+    public boolean append(Request request) throws IOException {
+        if (isLogOpen) {
+            return super.append(request);
+        }
+        isLogOpen = Allocation.retryAllocation(() -> {
+            super.rollLog();
+            return super.append(request);
+        });
+        return isLogOpen;
+    }
+
+    @Override
+    public void rollLog() throws IOException {
+        super.rollLog();
+        isLogOpen = false;
+    }
+
+    @Override
+    public boolean truncateLog(long zxid) {
+        isLogOpen = false;
+        return super.truncateLog(zxid);
     }
 
     /** ZooKeeper would only hold another election, and then trust pages that the kernel has dropped. */
@@ -58,8 +91,9 @@ class DurableSnapLog extends FileTxnSnapLog {
     /** ZooKeeper pads its log with a hole. Its buffered write cannot be retried, because a part may have been written. */
     private void allocateNewestLog() throws IOException {
         try {
+            long extraBytes = logVolume.getFreeBytes() < MIN_FREE_BYTES_FOR_EXTRA ? 0 : ALLOCATED_EXTRA_BYTES;
             for (File log : FileTxnLog.getLogFiles(getDataLogDir().listFiles(), Long.MAX_VALUE)) {
-                logVolume.allocateFile(log.getName());
+                logVolume.allocateFile(log.getName(), extraBytes);
                 logVolume.releaseFiles(List.of(log.getName()));
             }
         } catch (UncheckedIOException failure) {

@@ -200,13 +200,13 @@ public final class FileVolume implements Volume, AutoCloseable {
         accessFile("allocate space for", name, file -> LinuxFileCalls.allocateSpace(file.descriptor(), length));
     }
 
-    /** Like {@link #allocateSpace} for the whole file, and retried like a write. */
-    public void allocateFile(String name) {
+    /** Like {@link #allocateSpace} for the whole file and {@code extraBytes} after it, and retried like a write. */
+    public void allocateFile(String name, long extraBytes) {
         accessFile(
                 "allocate space for",
                 name,
-                file -> retryAllocation(
-                        () -> LinuxFileCalls.allocateSpace(file.descriptor(), Math.max(1, getFileSize(name)))));
+                file -> retryAllocation(() ->
+                        LinuxFileCalls.allocateSpace(file.descriptor(), Math.max(1, getFileSize(name) + extraBytes))));
     }
 
     @Override

@@ -35,7 +35,7 @@ class FullVolumeSnapLogTest {
     void openLog(@TempDir Path directory) throws Exception {
         // Applies the node's settings of ZooKeeper.
         Class.forName(EmbeddedMember.class.getName());
-        tmpfs = Tmpfs.mountVolume(directory, 80 << 20, 64);
+        tmpfs = Tmpfs.mountVolume(directory, 80 << 20, 2048);
         log = new DurableSnapLog(Files.createDirectory(directory.resolve("zookeeper")), fatalFailures::add);
         appendTransaction(1);
     }
@@ -59,6 +59,41 @@ class FullVolumeSnapLogTest {
 
         assertThat(fatalFailures).isEmpty();
         assertThat(log.getLastLoggedZxid()).isEqualTo(20);
+        log.close();
+    }
+
+    @Test
+    void firstAppendOfLogWaitsForSpace() throws Exception {
+        log.commit();
+        log.rollLog();
+        Path filler = tmpfs.exhaustSpace();
+
+        FutureTask<Void> append = Tmpfs.startChange(() -> {
+            appendTransaction(2);
+            return null;
+        });
+        Files.delete(filler);
+        append.get();
+        appendTransaction(3);
+        log.commit();
+
+        assertThat(listLoggedZxids()).containsExactly(1L, 2L, 3L);
+        log.close();
+    }
+
+    @Test
+    void extendsPaddingWithoutFreeSpace() throws Exception {
+        log.commit();
+        Path filler = tmpfs.exhaustSpace();
+        long lastZxid = (1 << 20) / TRANSACTION_BYTES + 10;
+
+        for (long zxid = 2; zxid <= lastZxid; zxid++) {
+            appendTransaction(zxid);
+        }
+        Files.delete(filler);
+        log.commit();
+
+        assertThat(listLoggedZxids()).hasSize((int) lastZxid).endsWith(lastZxid);
         log.close();
     }
 
@@ -98,6 +133,16 @@ class FullVolumeSnapLogTest {
         assertThat(snapshot.get()).isNotEmpty();
         assertThat(log.findNValidSnapshots(2)).containsExactly(snapshot.get());
         log.close();
+    }
+
+    private List<Long> listLoggedZxids() throws IOException {
+        List<Long> zxids = new ArrayList<>();
+        try (var transactions = log.readTxnLog(1)) {
+            do {
+                zxids.add(transactions.getHeader().getZxid());
+            } while (transactions.next());
+        }
+        return zxids;
     }
 
     private void appendTransaction(long zxid) throws IOException {
