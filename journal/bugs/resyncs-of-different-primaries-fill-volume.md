@@ -24,6 +24,7 @@ Always waiting for every member was tried, and delayed stand-downs beside a slow
 another request's two round trips, or after 1 s, is still judged without it.
 
 **Cost.** One round trip inside the region per stand-down that has data left to receive, or up to 1 s if space is short and a follower is slow. Of simultaneous resyncs that do not all
-fit, more can be refused than necessary; a repeated command then accepts them.
+fit, more can be refused than necessary; a repeated command then accepts them. In cyclic order all three are refused, and
+`SpaceReservationsTest.acceptsTwoRequestsThatOverlap` is expected to fail.
 
 **Tests.** `BranchSpaceTest.refusesSecondResyncThatOtherNodeLeads` and `acceptsOnlyTheSimultaneousResyncsThatFit`.

@@ -14,4 +14,7 @@ halted, could not restart, and the group lost its quorum.
 
 **Cost.** On a full volume, a short unaligned trim fails like a write. A longer one fails once that quarter is used.
 
+**Open.** Zeroing was promised to go on without space. That needs a stored and mirrored form of a partly zeroed block, which every layer, run and delta lacks, and was not
+attempted. `UnalignedTrimTest.acceptsShortTrimsOfWholeDisk` is expected to fail.
+
 **Test.** `UnalignedTrimTest`.

@@ -8,6 +8,7 @@ import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** During a cut, the active region's volumes have only their reserve free. */
 final class UnalignedTrimTest {
@@ -38,6 +39,17 @@ final class UnalignedTrimTest {
         assertThat(disk.tryWriteZeroes(BLOCK_BYTES, BLOCK_BYTES)).isNull();
 
         disk.checkRange(0, 4 * BLOCK_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a partly zeroed block is stored whole, which needs space",
+            withExceptions = AssertionError.class)
+    void acceptsShortTrimsOfWholeDisk() {
+        for (int offset = 0; offset < DISK_BYTES; offset += 4 * BLOCK_BYTES) {
+            assertThat(disk.tryWriteZeroes(offset + SECTOR_BYTES, 2 * BLOCK_BYTES))
+                    .isNull();
+        }
     }
 
     @Test

@@ -91,8 +91,8 @@ class DurableSnapLog extends FileTxnSnapLog {
     /** ZooKeeper pads its log with a hole. Its buffered write cannot be retried, because a part may have been written. */
     private void allocateNewestLog() throws IOException {
         try {
-            long extraBytes = logVolume.getFreeBytes() < MIN_FREE_BYTES_FOR_EXTRA ? 0 : ALLOCATED_EXTRA_BYTES;
             for (File log : FileTxnLog.getLogFiles(getDataLogDir().listFiles(), Long.MAX_VALUE)) {
+                long extraBytes = logVolume.getFreeBytes() < MIN_FREE_BYTES_FOR_EXTRA ? 0 : ALLOCATED_EXTRA_BYTES;
                 logVolume.allocateFile(log.getName(), extraBytes);
                 logVolume.releaseFiles(List.of(log.getName()));
             }

@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes each start one resync, and each has space for two. */
 class SpaceReservationsTest {
@@ -39,6 +40,15 @@ class SpaceReservationsTest {
     void acceptsOneOrTwoRequestsThatOverlap() {
         assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, _) -> senderIndex))
                 .isBetween(1L, 2L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a repeated request counts another one that is about to be refused",
+            withExceptions = AssertionError.class)
+    void acceptsTwoRequestsThatOverlap() {
+        assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, _) -> senderIndex))
+                .isEqualTo(2);
     }
 
     @Test
