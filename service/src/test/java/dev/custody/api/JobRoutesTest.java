@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobRoutesTest {
     private static final String RESYNC = "{'request_id': 'r1', 'action': 'resync', 'groups': %s}";
@@ -49,7 +50,7 @@ class JobRoutesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             pause_mirror | 'groups': {'all': true}                                    | true
-            pause_mirror | 'groups': {'names': ['b', 'a']}                            | false
+            pause_mirror | 'groups': {'names': ['b']}                                 | false
             takeover     | 'groups': {'all': true}                                    | false
             hold_backup  | 'backups': {'empty': true}, 'target': {'all_copies': true} | true
             hold_backup  | 'backups': {'empty': true}                                 | false
@@ -58,6 +59,14 @@ class JobRoutesTest {
         String request = "{'request_id': 'r1', 'action': '%s', %s}".formatted(action, selection);
 
         assertThat(api.post("/v1/jobs", request, JobView.class).needsPeerPart()).isEqualTo(expectsPeerPart);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a job does not record that a named group was split", withExceptions = AssertionError.class)
+    void needsPartInPeerForNamedGroupThatIsSplit() {
+        String request = "{'request_id': 'r1', 'action': 'resume_mirror', 'groups': {'names': ['a']}}";
+
+        assertThat(api.post("/v1/jobs", request, JobView.class).needsPeerPart()).isTrue();
     }
 
     @Test

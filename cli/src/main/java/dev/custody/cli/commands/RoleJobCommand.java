@@ -13,6 +13,7 @@ import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -44,8 +45,13 @@ abstract class RoleJobCommand extends JobCommand {
                 .distinct()
                 .toList();
         List<String> unmatchedNames = listUnmatchedNames(order.groups(), groupNames);
-        // A named group that the answering region takes needs nothing from the other.
-        boolean mayMissGroups = order.groups().names().isEmpty() || !unmatchedNames.isEmpty();
+        // A named group that the answering region takes needs nothing from the other, unless it may be split.
+        boolean mayMissGroups = order.groups().names().isEmpty()
+                || !unmatchedNames.isEmpty()
+                || (!previews.failures().isEmpty()
+                        && hasFlaggedGroup(
+                                cluster.restrictToAnsweredRegions(previews),
+                                order.groups().names()));
         previews.failures().values().forEach(mayMissGroups ? this::reportSilence : output::printWarning);
         checkMatches(cluster.restrictToAnsweredRegions(previews), order.groups(), unmatchedNames, role);
         if (groupNames.isEmpty()) {
@@ -69,6 +75,12 @@ abstract class RoleJobCommand extends JobCommand {
 
     boolean isForced() {
         return false;
+    }
+
+    private static boolean hasFlaggedGroup(ClusterClient cluster, List<String> groupNames) {
+        return !cluster.queryGroups(new GroupSelection(groupNames, Map.of(), true, false))
+                .listCertainNames()
+                .isEmpty();
     }
 
     private static List<String> listUnmatchedNames(GroupSelection selection, List<String> groupNames) {

@@ -84,6 +84,15 @@ class RoleJobCommandsTest {
         assertThat(cluster.runCommand("mirror pause " + selection).exitCode()).isEqualTo(expectedExitCode);
     }
 
+    @Test
+    void doesNotSucceedForFlaggedGroupWhileRegionIsSilent() {
+        var group = createView("scratch", CustodyState.ACTIVE, 1, Protection.PEER_UNREACHABLE, 0.0);
+        cluster.setGroups(List.of(ApiSamples.replaceStatusField(group, "split_brain_risk", true)), List.of());
+        cluster.south.crashNode();
+
+        assertThat(cluster.runCommand("mirror resume scratch").exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+    }
+
     @ParameterizedTest
     @CsvSource({"watch, 4", "cancel, 4", "show, 0"})
     void doesNotReportEmptyPartAsWholeJob(String action, int expectedExitCode) throws IOException {
