@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
     /**
@@ -97,6 +98,27 @@ class AdmissionTest {
 
         assertThat(Admission.decideAdmission(ensemble, reports).getClass().getSimpleName())
                 .isEqualTo(expected);
+    }
+
+    /** Member a is intact, b has only an older snapshot left, and c replaces the other member of b's epoch. */
+    @Test
+    @ExpectedToFail(
+            value = "an election beside an empty member trusts the epoch of one that lost its log",
+            withExceptions = AssertionError.class)
+    void electsNoMemberWithoutLogBesideEmptyReplacement() {
+        Ensemble ensemble = new Ensemble(
+                "north",
+                Stream.of("a", "b", "c")
+                        .map(name -> new ZooKeeperMember(name, "127.0.0.1", 1, 2, 3, 4))
+                        .toList());
+        var damagedHistory = new History(2, 0x1_0000_0004L);
+        List<MemberReport> reports = List.of(
+                new MemberReport(
+                        ensemble, "a", Phase.ELECTING, new History(1, 0x1_0000_0009L), null, null, PROTOCOL_VERSION),
+                new MemberReport(ensemble, "b", Phase.ELECTING, damagedHistory, null, null, PROTOCOL_VERSION),
+                new MemberReport(ensemble, "c", Phase.ELECTING, History.NONE, null, null, PROTOCOL_VERSION));
+
+        assertThat(Admission.decideAdmission(ensemble, reports)).isNotEqualTo(new Admission.Elect(damagedHistory));
     }
 
     @Test
