@@ -51,14 +51,14 @@ testPage('shows a lost ZooKeeper member, and no cached state once the quorum is 
   await page.route(`${cluster.listNodes('south')[1].api_url}/**`, (route) => route.abort());
   await cluster.killNodes('south-3');
   await waitForText(page, '2 of 3 nodes up');
-  const overviewText = await page.locator('main').innerText();
+  // If south-3 was the leader, the other members elect first.
+  await waitForText(page, 'Only 2 of 3 ZooKeeper members serving in south: south-3 is unreachable');
   await openSection(page, 'Nodes');
   await findRow(page, 'south-2').filter({ hasText: 'Up' }).waitFor();
   await cluster.killNodes('south-2');
   await findRow(page, 'south-2').filter({ hasText: 'Unknown' }).waitFor();
   await waitForText(page, /south has no ZooKeeper quorum\. .* from a cache that is \d+ s old/);
   await waitForText(page, /south: stale/);
-  assert.match(overviewText, /Only 2 of 3 ZooKeeper members serving in south: south-3 is unreachable/);
   await saveScreenshots(page, 'nodes-no-quorum');
   await page.reload();
   await waitForText(page, 'south has no ZooKeeper quorum.');
