@@ -115,7 +115,7 @@
           <version>3.6.1</version>
           <configuration>
             <forkCount>${test.fork.count}</forkCount>
-            <argLine>${test.jvm.options}</argLine>
+            <argLine>${test.jvm.options} -Xmx8g</argLine>
           </configuration>
         </plugin>
         <plugin>
