@@ -8,7 +8,7 @@ add_class_archive_options() {
   local cache_home=${XDG_CACHE_HOME:-${HOME:+$HOME/.cache}} checksum
   [[ $cache_home == /* ]] || return 0
   checksum=$(cksum <<<"$1")
-  jvm_options+=("-XX:SharedArchiveFile=$cache_home/custody/cli-${checksum%% *}.jsa" '-Xlog:cds*=off,aot*=off')
+  jvm_options+=("-XX:SharedArchiveFile=$cache_home/custody/cli-${checksum%% *}.jsa" '-Xlog:cds*=off,aot*=off:stderr')
   if [[ " ${*:2} " == *" group list "* ]] && mkdir -p "$cache_home/custody" 2>/dev/null && [[ -w $cache_home/custody ]]; then
     jvm_options+=(-XX:+AutoCreateSharedArchive)
   fi
@@ -20,6 +20,8 @@ exec_custody() {
   local class_path=$1 native_directory=$2 user_options
   shift 2
   local jvm_options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow)
+  # By default the JVM writes its warnings to standard output, where they would precede a command's JSON or CSV.
+  jvm_options+=(-Xlog:disable -Xlog:all=warning:stderr)
   # By default the libraries extract themselves to the temporary directory, which may be full or mounted noexec.
   jvm_options+=("-Djava.library.path=$native_directory" "-DZstdNativePath=$native_directory/libzstd-jni.so")
   case " $* " in
