@@ -14,6 +14,9 @@ format, and is installed as damaged, so nothing is rebuilt from it. Such an imag
 An independent, model-run test then found that one damaged data block, or a missing base file, still stopped the image: a replica that is marked as damaged repairs no
 block, so it never records one as lost. Such blocks now count as unreadable ranges too.
 
+A missing or truncated checksum file was skipped one page at a time: 524,288 failed reads for its 1 TiB partition, whatever the disk's size. The scan now skips from the file's end
+to the partition's (`skipsRestOfPartitionAfterEndOfChecksumFile`). The unreadable range is the same.
+
 **Rejected.** Lost-block markers for the range would make the copy count as intact, and the range can span terabytes. Reading the range from a replica whose damage is
 elsewhere needs a repair protocol for extents.
 

@@ -87,13 +87,33 @@ public record Base(
 
     /** A read beyond the end of a file yields zeroes, which would pass for holes. */
     void verifyFileSize(StorageContext context, long partitionIndex) {
-        String fileName = FileKind.BASE_CHECKSUMS.formatName(requireNonNull(fileNumbers.get(partitionIndex)));
+        String fileName = getChecksumFileName(partitionIndex);
         long sizeBytes = context.volume().getFileSize(fileName);
-        long minSizeBytes = getEntryCounts().getOrDefault(partitionIndex, 0L) * ENTRY_BYTES;
+        long minSizeBytes = getMinSizeBytes(partitionIndex);
         if (sizeBytes < minSizeBytes) {
             throw new CorruptDataException(
                     "file=%s has sizeBytes=%d, expected at least %d".formatted(fileName, sizeBytes, minSizeBytes));
         }
+    }
+
+    /** Returns whether the checksum file of {@code address} is missing, or has been truncated before its entry. */
+    boolean hasLostEntriesFrom(StorageContext context, long address) {
+        long partitionIndex = address / PARTITION_BLOCK_COUNT;
+        try {
+            long sizeBytes = context.volume().getFileSize(getChecksumFileName(partitionIndex));
+            return sizeBytes < getMinSizeBytes(partitionIndex)
+                    && sizeBytes <= address % PARTITION_BLOCK_COUNT * ENTRY_BYTES;
+        } catch (CorruptDataException _) {
+            return true;
+        }
+    }
+
+    private String getChecksumFileName(long partitionIndex) {
+        return FileKind.BASE_CHECKSUMS.formatName(requireNonNull(fileNumbers.get(partitionIndex)));
+    }
+
+    private long getMinSizeBytes(long partitionIndex) {
+        return getEntryCounts().getOrDefault(partitionIndex, 0L) * ENTRY_BYTES;
     }
 
     PageBitmap getFilledPages(long partitionIndex) {

@@ -68,7 +68,8 @@ final class BaseCursor implements BlockSource.Cursor {
 
     @Override
     public long findDamageEnd(long address) {
-        return (address / ENTRIES_PER_PAGE + 1) * ENTRIES_PER_PAGE;
+        long blockCount = base.hasLostEntriesFrom(context, address) ? Base.PARTITION_BLOCK_COUNT : ENTRIES_PER_PAGE;
+        return (address / blockCount + 1) * blockCount;
     }
 
     private void readEntries(String checksumFileName, long address) {

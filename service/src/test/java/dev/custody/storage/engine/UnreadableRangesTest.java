@@ -2,6 +2,7 @@ package dev.custody.storage.engine;
 
 import static dev.custody.storage.engine.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.simulation.InMemoryVolume;
@@ -11,6 +12,7 @@ import dev.custody.storage.ReplicaExport;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.file.FileKind;
+import dev.custody.storage.layer.Base;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,39 @@ class UnreadableRangesTest {
         source.restart();
 
         assertThat(readVersions(copyReplica(source), ROOT)).contains(UNREADABLE).isEqualTo(readVersions(source, ROOT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void skipsRestOfPartitionAfterEndOfChecksumFile(boolean isFileMissing) {
+        var volume = new InMemoryVolume();
+        var source = new StoreFixture(volume, StorageOptions.SMALL);
+        source.write(ROOT, TestBlocks.createData(0, 20, 1));
+        source.finishBackgroundWork();
+        String fileName = source.getOnlyFile(FileKind.BASE_CHECKSUMS);
+        source.write(ROOT, TestBlocks.createData(Base.PARTITION_BLOCK_COUNT, 1, 2));
+        source.finishBackgroundWork();
+        if (isFileMissing) {
+            volume.deleteFile(fileName);
+        } else {
+            volume.truncateFile(fileName, 10L * Long.BYTES);
+        }
+        source.restart();
+        ReplicaExport export = source.getGroup().startExport();
+        export.skipDamagedIndexes();
+
+        assertThat(source.readChunk(export, 64).last()).isTrue();
+
+        export.close();
+        StoreFixture copy = copyReplica(source);
+        assertThat(readVersions(copy, ROOT))
+                .startsWith(isFileMissing ? UNREADABLE : 1L)
+                .endsWith(UNREADABLE)
+                .isEqualTo(readVersions(source, ROOT));
+        assertThatThrownBy(() -> copy.read(ROOT, Base.PARTITION_BLOCK_COUNT - 1, 1))
+                .isInstanceOf(CorruptDataException.class);
+        assertThat(TestBlocks.decodeVersions(copy.read(ROOT, Base.PARTITION_BLOCK_COUNT, 1)))
+                .containsEntry(Base.PARTITION_BLOCK_COUNT, 2L);
     }
 
     @Test
