@@ -23,8 +23,11 @@ all members (`SpaceReservationsTest`). Always judging the same two members was r
 Always waiting for every member was tried, and delayed stand-downs beside a slow node (`SlowNodeResyncTest`). A member that a request reaches later than
 another request's two round trips, or after 1 s, is still judged without it.
 
-**Cost.** One round trip inside the region per stand-down that has data left to receive, or up to 1 s if space is short and a follower is slow. Of simultaneous resyncs that do not all
-fit, more can be refused than necessary; a repeated command then accepts them. In cyclic order all three are refused, and
-`SpaceReservationsTest.acceptsTwoRequestsThatOverlap` is expected to fail.
+**A fourth round.** That repetition made overlapping requests count others that were about to be refused: one of two that fitted was accepted, and in cyclic order none. A refused
+request now withdraws its reservation, and starts again after a random delay of up to 1 s, at most twice. That is as safe as a repeated command. With messages delayed by 100 to 200 ms, 300 seeds
+of the cyclic order accepted two requests 285 times and one 15 times, and 300 of the overlap always two.
+
+**Cost.** One round trip inside the region per stand-down that has data left to receive, or up to 1 s if space is short and a follower is slow. A refusal by the members takes two more
+such queries and up to 2 s. Retries that collide again can still refuse more than necessary, as can a primary's own estimate while it counts an undecided request; a repeated command then accepts them.
 
 **Tests.** `BranchSpaceTest.refusesSecondResyncThatOtherNodeLeads` and `acceptsOnlyTheSimultaneousResyncsThatFit`.

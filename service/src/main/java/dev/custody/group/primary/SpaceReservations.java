@@ -26,6 +26,9 @@ import java.util.stream.Stream;
  * <p>Concurrent requests can each fit on a different pair of members. So one that does not fit on all of them is repeated
  * once all have recorded it, and the last request to be repeated sees the others on every member. A request waits
  * for no slow member if two are at most half reserved: each such request counts on one of any two members, so all of them fit.
+ *
+ * <p>Concurrent requests can also all be refused because of each other. So a refused one withdraws its reservation, and starts
+ * again after a random delay.
  */
 public final class SpaceReservations {
     private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(20);
@@ -36,6 +39,9 @@ public final class SpaceReservations {
     /** A group goes on while this many members have space. */
     private static final int REQUIRED_MEMBER_COUNT = 2;
 
+    private static final int MAX_RETRY_COUNT = 2;
+    private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
+
     private record Reservation(long byteCount, long expiryMillis) {}
 
     private record Query(
@@ -44,10 +50,15 @@ public final class SpaceReservations {
             long byteCount,
             long neededBytes,
             boolean isRepetition,
+            int remainingRetryCount,
             Map<String, SpaceAnswer> answers,
             LongConsumer callback) {
         Query createRepetition() {
-            return new Query(groupId, members, byteCount, neededBytes, true, new HashMap<>(), callback);
+            return new Query(groupId, members, byteCount, neededBytes, true, remainingRetryCount, new HashMap<>(), callback);
+        }
+
+        Query createRetry() {
+            return new Query(groupId, members, byteCount, neededBytes, false, remainingRetryCount - 1, new HashMap<>(), callback);
         }
     }
 
@@ -108,7 +119,9 @@ public final class SpaceReservations {
      */
     public void requestSpace(
             UUID groupId, List<NodeId> members, long byteCount, long neededBytes, LongConsumer callback) {
-        startQuery(new Query(groupId, members, byteCount, neededBytes, false, new HashMap<>(), callback));
+        // A lock is usually refused because another group holds it, and its caller retries.
+        int retryCount = isLock ? 0 : MAX_RETRY_COUNT;
+        startQuery(new Query(groupId, members, byteCount, neededBytes, false, retryCount, new HashMap<>(), callback));
     }
 
     public boolean hasPendingQuery(UUID groupId) {
@@ -172,9 +185,27 @@ public final class SpaceReservations {
 
     private void finishQuery(long queryId) {
         Query query = queries.remove(queryId);
-        if (query != null) {
-            query.callback().accept(findCommonBytes(query));
+        if (query == null) {
+            return;
         }
+        long commonBytes = findCommonBytes(query);
+        if (commonBytes < query.neededBytes() && query.remainingRetryCount() > 0) {
+            reserveSpace(query.groupId(), query.members(), 0);
+            scheduleQuery(query.createRetry());
+        } else {
+            query.callback().accept(commonBytes);
+        }
+    }
+
+    /** During the delay the query is pending under an ID that no member knows, so {@link #cancelQueries} can end it. */
+    private void scheduleQuery(Query query) {
+        long delayedQueryId = ++lastQueryId;
+        queries.put(delayedQueryId, query);
+        loop.schedule(Duration.ofMillis(loop.getRandom().nextLong(MAX_RETRY_DELAY_MILLIS)), () -> {
+            if (queries.remove(delayedQueryId) != null) {
+                startQuery(query);
+            }
+        });
     }
 
     /** Returns the most space that {@link #REQUIRED_MEMBER_COUNT} members each have. */

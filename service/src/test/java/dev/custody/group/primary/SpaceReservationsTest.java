@@ -20,7 +20,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes each start one resync, and each has space for two. */
 class SpaceReservationsTest {
@@ -37,15 +36,6 @@ class SpaceReservationsTest {
     }
 
     @Test
-    void acceptsOneOrTwoRequestsThatOverlap() {
-        assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, _) -> senderIndex))
-                .isBetween(1L, 2L);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a repeated request counts another one that is about to be refused",
-            withExceptions = AssertionError.class)
     void acceptsTwoRequestsThatOverlap() {
         assertThat(countAcceptedRequests(Duration.ZERO, (senderIndex, _) -> senderIndex))
                 .isEqualTo(2);
@@ -59,10 +49,29 @@ class SpaceReservationsTest {
     }
 
     @Test
-    void acceptsAtMostTwoRequestsThatArriveInCyclicOrder() {
+    void acceptsTwoRequestsThatArriveInCyclicOrder() {
         assertThat(countAcceptedRequests(
                         Duration.ZERO, (senderIndex, receiverIndex) -> Math.floorMod(senderIndex - receiverIndex, 3)))
-                .isLessThanOrEqualTo(2);
+                .isEqualTo(2);
+    }
+
+    @Test
+    void reservesNothingWhileWaitingForRetryOrAfterItsCancellation() {
+        fullMembers.addAll(MEMBERS);
+        List<SpaceReservations> nodes =
+                MEMBERS.stream().map(member -> startNode(member, (_, _) -> 0)).toList();
+        SpaceReservations primary = nodes.getFirst();
+        UUID groupId = new UUID(0, 0);
+        List<Long> grants = new ArrayList<>();
+        primary.requestSpace(groupId, MEMBERS, DELTA_BYTES, DELTA_BYTES, grants::add);
+        scheduler.runUntil("the request is withdrawn", () -> primary.getTotalBytes() == 0, Duration.ofSeconds(10));
+        assertThat(primary.hasPendingQuery(groupId)).isTrue();
+
+        primary.cancelQueries(groupId);
+        scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(grants).isEmpty();
+        assertThat(nodes).allSatisfy(node -> assertThat(node.getTotalBytes()).isZero());
     }
 
     /** {@code computeRank} gives the order in which a receiver handles a sender's request. */
