@@ -14,6 +14,9 @@ halted, could not restart, and the group lost its quorum.
 
 **Cost.** On a full volume, a short unaligned trim fails like a write. A longer one fails once that quarter is used.
 
+**Failed attempt.** Letting every unaligned trim use that quarter. In the test's set-up it accepted 21 of 256 short trims in place of none, and then refused a trim of 2 MiB that succeeds today. So
+it only postpones the error, and takes the space from the requests that free some. Zeroing in place is no option, because a snapshot or a backup can still need the old block.
+
 **Open.** Zeroing was promised to go on without space. That needs a stored and mirrored form of a partly zeroed block, which every layer, run and delta lacks, and was not
 attempted. `UnalignedTrimTest.acceptsShortTrimsOfWholeDisk` is expected to fail.
 
