@@ -96,14 +96,14 @@ final class SlowNodeResyncTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void catchesUpBesideAQueueThatItDoesNotCause(boolean hasSplitGroup) {
-        assertCatchUpCompletes(hasSplitGroup, Duration.ofSeconds(2), hasSplitGroup ? 45_000 : 15_000);
+    @CsvSource({"false, 0", "true, 0", "false, 2", "true, 2"})
+    void catchesUpBesideAQueueThatItDoesNotCause(boolean hasSplitGroup, int initialDelaySeconds) {
+        assertCatchUpCompletes(hasSplitGroup, Duration.ofSeconds(initialDelaySeconds), Duration.ofSeconds(2), hasSplitGroup ? 45_000 : 15_000);
     }
 
     @Test
     void catchesUpBesideALongQueueWithoutASplit() {
-        assertCatchUpCompletes(false, Duration.ofSeconds(6), 100_000);
+        assertCatchUpCompletes(false, Duration.ZERO, Duration.ofSeconds(6), 100_000);
     }
 
     @Test
@@ -111,11 +111,11 @@ final class SlowNodeResyncTest {
             value = "the window that keeps the queue short for stand-downs shrinks for a delay that it does not cause",
             withExceptions = AssertionError.class)
     void catchesUpBesideALongQueueWhileAnotherGroupIsSplit() {
-        assertCatchUpCompletes(true, Duration.ofSeconds(6), 100_000);
+        assertCatchUpCompletes(true, Duration.ZERO, Duration.ofSeconds(6), 100_000);
     }
 
-    /** Other traffic, such as protected groups' deltas, keeps a queue of {@code delay} in front of a follower. */
-    private static void assertCatchUpCompletes(boolean hasSplitGroup, Duration delay, long maxDurationMillis) {
+    /** Other traffic, such as protected groups' deltas, keeps a queue of {@code delay} in front of a follower, and of {@code initialDelay} until the first chunk is acknowledged. */
+    private static void assertCatchUpCompletes(boolean hasSplitGroup, Duration initialDelay, Duration delay, long maxDurationMillis) {
         PairFixture pair = createPairWithLargeDisks();
         if (hasSplitGroup) {
             createGroup(pair, "split", false);
@@ -125,6 +125,7 @@ final class SlowNodeResyncTest {
         new ModelDisk(pair.north, GROUP_NAME, null, new byte[LARGE_DISK_BYTES]).writeDenseRange(0, LARGE_DISK_BYTES);
         pair.scheduler.runFor(Duration.ofSeconds(70));
         var queue = new NetworkFabric.InboundQueue(25_000_000, false);
+        queue.setOtherTrafficDelay(initialDelay);
         pair.south
                 .region()
                 .getNetwork()
