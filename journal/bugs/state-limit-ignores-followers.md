@@ -12,4 +12,7 @@
 **Limit.** A standby, and a replica that is rebuilt or moved, still accept whatever they are sent, because refusing would cost a copy. So the limit can be passed by what is applied
 between two reports or during a cut, and by a lost node's replicas. It is a sixteenth of the heap, and a state takes at most seven times its size.
 
-**Tests.** `StateLimitsTest.limitsStateBySmallestHeapOfReplicas` and `limitsSpecsByHeapOfStandbyWhileItReports`.
+**New replicas** were examined again. A wiped node past its limit is rebuilt, and the group's further growth is then refused. That stays: at those ratios, a heap is exhausted only from
+about 2.3 times the limit (calculated, not measured), whereas a refusal would leave a group with two copies from the limit on.
+
+**Tests.** `StateLimitsTest.limitsStateBySmallestHeapOfReplicas`, `rebuildsReplicaPastLimitOfItsShardAndThenRefusesGrowth` and `limitsSpecsByHeapOfStandbyWhileItReports`.

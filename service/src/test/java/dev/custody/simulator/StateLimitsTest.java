@@ -146,6 +146,20 @@ final class StateLimitsTest {
     }
 
     @Test
+    void rebuildsReplicaPastLimitOfItsShardAndThenRefusesGrowth() {
+        SimulatedNode smallNode = pair.listFollowers(north).getFirst();
+        smallNode.crash();
+        smallNode.wipeDisk();
+        smallNode.setMaxStateBytes(1);
+
+        smallNode.start();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        north.awaitFullReplication();
+
+        assertRefused(changeLabel("x"));
+    }
+
+    @Test
     void limitsSpecsByHeapOfStandbyWhileItReports() {
         pair.restartRegion(south, node -> node.setMaxStateBytes(1));
         pair.scheduler.runFor(Duration.ofSeconds(35));
