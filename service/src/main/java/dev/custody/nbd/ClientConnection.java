@@ -2,6 +2,7 @@ package dev.custody.nbd;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -22,6 +23,11 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
+    /** A paused connection keeps its last read, which no {@link MemoryBudget} counts. */
+    private static final int MAX_READ_BYTES = 32 << 10;
+
+    private static final int MAX_READ_COUNT_PER_TURN = 32;
+
     private final Channel channel;
     private final String clientAddress;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
@@ -34,6 +40,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     ClientConnection(Channel channel) {
         this.channel = channel;
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 8 << 10, MAX_READ_BYTES).maxMessagesPerRead(MAX_READ_COUNT_PER_TURN));
         clientAddress = channel.remoteAddress() instanceof InetSocketAddress address
                 ? NetUtil.toSocketAddressString(address)
                 : "local";
