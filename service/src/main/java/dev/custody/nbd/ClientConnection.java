@@ -40,7 +40,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     ClientConnection(Channel channel) {
         this.channel = channel;
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 8 << 10, MAX_READ_BYTES).maxMessagesPerRead(MAX_READ_COUNT_PER_TURN));
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 8 << 10, MAX_READ_BYTES)
+                        .maxMessagesPerRead(MAX_READ_COUNT_PER_TURN));
         clientAddress = channel.remoteAddress() instanceof InetSocketAddress address
                 ? NetUtil.toSocketAddressString(address)
                 : "local";

@@ -98,7 +98,11 @@ final class SlowNodeResyncTest {
     @ParameterizedTest
     @CsvSource({"false, 0", "true, 0", "false, 2", "true, 2"})
     void catchesUpBesideAQueueThatItDoesNotCause(boolean hasSplitGroup, int initialDelaySeconds) {
-        assertCatchUpCompletes(hasSplitGroup, Duration.ofSeconds(initialDelaySeconds), Duration.ofSeconds(2), hasSplitGroup ? 45_000 : 15_000);
+        assertCatchUpCompletes(
+                hasSplitGroup,
+                Duration.ofSeconds(initialDelaySeconds),
+                Duration.ofSeconds(2),
+                hasSplitGroup ? 45_000 : 15_000);
     }
 
     @Test
@@ -115,7 +119,8 @@ final class SlowNodeResyncTest {
     }
 
     /** Other traffic, such as protected groups' deltas, keeps a queue of {@code delay} in front of a follower, and of {@code initialDelay} until the first chunk is acknowledged. */
-    private static void assertCatchUpCompletes(boolean hasSplitGroup, Duration initialDelay, Duration delay, long maxDurationMillis) {
+    private static void assertCatchUpCompletes(
+            boolean hasSplitGroup, Duration initialDelay, Duration delay, long maxDurationMillis) {
         PairFixture pair = createPairWithLargeDisks();
         if (hasSplitGroup) {
             createGroup(pair, "split", false);

@@ -54,11 +54,20 @@ public final class SpaceReservations {
             Map<String, SpaceAnswer> answers,
             LongConsumer callback) {
         Query createRepetition() {
-            return new Query(groupId, members, byteCount, neededBytes, true, remainingRetryCount, new HashMap<>(), callback);
+            return new Query(
+                    groupId, members, byteCount, neededBytes, true, remainingRetryCount, new HashMap<>(), callback);
         }
 
         Query createRetry() {
-            return new Query(groupId, members, byteCount, neededBytes, false, remainingRetryCount - 1, new HashMap<>(), callback);
+            return new Query(
+                    groupId,
+                    members,
+                    byteCount,
+                    neededBytes,
+                    false,
+                    remainingRetryCount - 1,
+                    new HashMap<>(),
+                    callback);
         }
     }
 
