@@ -10,7 +10,9 @@
 - **Cost.** The region waits for an operator in that case, unless the members return while it has a quorum. So it does if a member logged an ID that was never committed,
   and then stayed away until a restart of the others.
 - **Limit.** Recoveries by 0.2.0 get their IDs only once this release runs on that database.
-- **Open.** A member of the first recovery that keeps running through the second, cut off, votes without the check, and can win a later election
-  (`runningMemberThatIndependentRecoveryGaveUpWinsNoElection`, expected to fail). ZooKeeper's votes have no field for the IDs. Sending every leaderless member through
-  admission would make ordinary elections wait for all members, and a paused one would still vote first. Neither was built.
-- **Tests.** `EmbeddedMemberTest.holdsNoElectionWithMemberThatIndependentRecoveryGaveUp` and `memberOfEarlierRecoveryAdoptsLaterOneThatContinuedIt`.
+- **Same mistake.** A member of the first recovery that kept running through the second, cut off, voted without the check. It could win a later election. As a follower it could
+  synchronize by zxid, which in a test left a mixture of both databases. Votes have no field for the IDs, so a member that has any now asks each election's winner for its own before it follows.
+  If one is missing, its server stops and goes through admission. Sending every leaderless member through admission was rejected: ordinary elections would wait for all members.
+- **Cost of that.** In a recovered region, each election takes one more request, and is repeated if the winner does not answer it within 1 s.
+- **Tests.** `EmbeddedMemberTest`: `holdsNoElectionWithMemberThatIndependentRecoveryGaveUp`, `memberOfEarlierRecoveryAdoptsLaterOneThatContinuedIt`,
+  `runningMemberThatIndependentRecoveryGaveUpWinsNoElection` and `runningMemberCopiesDatabaseOfQuorumOfIndependentRecovery`.

@@ -51,7 +51,11 @@ sealed interface Admission {
                 .filter(Objects::nonNull)
                 .map(MemberReport.Recovery::excludedMembers)
                 .toList();
-        boolean mayElect = orders.isEmpty() && electing.size() >= ensemble.getComparisonSize();
+        List<History> histories = electing.stream()
+                .map(report -> Objects.requireNonNull(report.history()))
+                .toList();
+        boolean mayElect =
+                orders.isEmpty() && electing.size() >= ensemble.getComparisonSize() && !mayNewestLackLog(histories);
         String conflict = describeConflict(reports, mayElect ? Comparator.naturalOrder() : History.RECOVERY_ORDER);
         if (conflict != null) {
             return new Wait(conflict);
@@ -64,15 +68,14 @@ sealed interface Admission {
         if (electing.size() < ensemble.getQuorumSize()) {
             return createWait(ensemble, awaitedNames);
         }
-        List<History> histories = electing.stream()
-                .map(report -> Objects.requireNonNull(report.history()))
-                .toList();
         History newest = Collections.max(histories);
         long nonEmptyCount =
                 histories.stream().filter(history -> !history.isEmpty()).count();
         if (!orders.isEmpty() && awaitedNames.isEmpty()) {
             return new Recover(Collections.max(histories, History.RECOVERY_ORDER), newest.getNextGenerationEpoch());
-        } else if (electing.size() >= ensemble.getComparisonSize() && nonEmptyCount >= ensemble.getQuorumSize()) {
+        } else if (electing.size() >= ensemble.getComparisonSize()
+                && nonEmptyCount >= ensemble.getQuorumSize()
+                && !mayNewestLackLog(histories)) {
             return new Elect(newest);
         } else if (!awaitedNames.isEmpty()) {
             return createWait(ensemble, awaitedNames);
@@ -86,10 +89,26 @@ sealed interface Admission {
                                             .values()
                                             .iterator()
                                             .next()));
+        } else if (nonEmptyCount >= ensemble.getQuorumSize()) {
+            return new Wait(
+                    "member %s has the highest epoch but not the highest zxid, so it may have lost its log; run `custody region recover --region %s`"
+                            .formatted(electing.get(histories.indexOf(newest)).name(), ensemble.region()));
         }
         return new Wait(
                 "only %d of %d members have data, which may lack commits; run `custody region recover --region %s`"
                         .formatted(nonEmptyCount, ensemble.members().size(), ensemble.region()));
+    }
+
+    /**
+     * A member that has lost its log keeps its epoch. A higher zxid in an older epoch is therefore known to be uncommitted only if
+     * no other member of the newest epoch is empty or damaged.
+     */
+    private static boolean mayNewestLackLog(List<History> histories) {
+        History newest = Collections.max(histories);
+        return histories.stream().anyMatch(history -> history.zxid() > newest.zxid())
+                && histories.stream()
+                        .anyMatch(history -> history.isEmpty()
+                                || (history.epoch() == newest.epoch() && history.zxid() != newest.zxid()));
     }
 
     /** Returns the region ID of a serving member or of a majority, or null if there is neither. */

@@ -142,7 +142,9 @@ public final class EmbeddedMember implements Closeable {
                             server.getServerState(),
                             server.getCurrentEpoch());
                     purgeWhileAlive(server);
-                    throw new IllegalStateException("the ZooKeeper server has stopped");
+                    if (!server.hasRecoveryConflict()) {
+                        throw new IllegalStateException("the ZooKeeper server has stopped");
+                    }
                 }
             } finally {
                 server.shutdown();
@@ -248,6 +250,7 @@ public final class EmbeddedMember implements Closeable {
                 history,
                 order == null ? null : new MemberReport.Recovery(order.excludedMembers()),
                 regionId.get(),
-                MemberReport.PROTOCOL_VERSION);
+                MemberReport.PROTOCOL_VERSION,
+                server == null ? storedHistory.recoveryIds() : server.readRecoveryIds());
     }
 }

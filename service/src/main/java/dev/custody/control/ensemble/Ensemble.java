@@ -38,6 +38,10 @@ public record Ensemble(@Wire(1) String region, @Wire(2) List<ZooKeeperMember> me
         return Math.min(members.size(), members.size() - getQuorumSize() + 2);
     }
 
+    ZooKeeperMember getMember(long serverId) {
+        return members.get(Math.toIntExact(serverId - 1));
+    }
+
     long getServerId(ZooKeeperMember member) {
         return members.indexOf(member) + 1L;
     }

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.zookeeper.common.IOUtils;
@@ -27,12 +28,15 @@ import org.apache.zookeeper.server.quorum.SyncedLearnerTracker;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A ZooKeeper server that, until it has first synchronized with a quorum, helps to elect only a leader whose history is
- * at least {@code requiredHistory}.
+ * at least {@code requiredHistory}. It never follows a leader that lacks one of its {@link RecoveryIds}, and stops instead.
  */
 final class GuardedPeer extends QuorumPeer {
+    private static final Logger LOG = LoggerFactory.getLogger(GuardedPeer.class);
     private static final int TICK_MILLIS = 500;
     private static final int INITIAL_SYNC_TICKS = 20;
     private static final int HEARTBEAT_TIMEOUT_TICKS = 5;
@@ -46,10 +50,12 @@ final class GuardedPeer extends QuorumPeer {
 
     private static final long NO_LEADER = -1;
 
+    private final Ensemble ensemble;
     private final History requiredHistory;
     private final ZKDatabase database;
     private final ServerCnxnFactory clientListener;
     private volatile boolean synchronizedOnce;
+    private volatile boolean recoveryConflict;
     private volatile @Nullable History electingHistory;
 
     /** The winner of the last election, until this member has synchronized with it. */
@@ -63,6 +69,7 @@ final class GuardedPeer extends QuorumPeer {
             History requiredHistory,
             Consumer<Throwable> fatalHandler)
             throws IOException {
+        this.ensemble = ensemble;
         this.requiredHistory = requiredHistory;
         InetSocketAddress clientAddress = new InetSocketAddress(bindHost, localMember.clientPort());
         setDaemon(true);
@@ -93,10 +100,19 @@ final class GuardedPeer extends QuorumPeer {
         return synchronizedOnce;
     }
 
+    /** Returns whether the server has stopped because an election's winner holds another recovery's database. */
+    boolean hasRecoveryConflict() {
+        return recoveryConflict;
+    }
+
     /** Returns the complete history during an election, and null at any other time. */
     @Nullable
     History findElectingHistory() {
         return electingHistory;
+    }
+
+    List<String> readRecoveryIds() {
+        return RecoveryIds.readIds(database.getDataTree());
     }
 
     Phase getPhase() {
@@ -203,18 +219,43 @@ final class GuardedPeer extends QuorumPeer {
                     .daemon()
                     .start(this::redialUntilInterrupted);
             try {
-                electingHistory = new History(
-                        getCurrentEpoch(), getLastLoggedZxid(), RecoveryIds.readIds(database.getDataTree()));
+                electingHistory = new History(getCurrentEpoch(), getLastLoggedZxid(), readRecoveryIds());
                 startNanos = System.nanoTime();
                 stuckLeaderId = NO_LEADER;
                 Vote winner = super.lookForLeader();
                 unsynchronizedLeaderId = winner == null ? NO_LEADER : winner.getId();
+                if (winner != null && winner.getId() != getMyId()) {
+                    checkRecoveries(winner);
+                }
                 return winner;
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             } finally {
                 electingHistory = null;
                 redialer.interrupt();
+            }
+        }
+
+        /** Votes carry no recovery IDs, and synchronization would take equal zxids of two recoveries for equal transactions. */
+        private void checkRecoveries(Vote winner) {
+            List<String> localIds = readRecoveryIds();
+            if (localIds.isEmpty()) {
+                return;
+            }
+            // The election has ended, so other members are answered with the current vote during the request.
+            setCurrentVote(winner);
+            ZooKeeperMember leaderMember = ensemble.getMember(winner.getId());
+            MemberReport report = RecoveryPort.fetchReport(ensemble, leaderMember);
+            if (report == null) {
+                setPeerState(ServerState.LOOKING);
+            } else if (!report.recoveryIds().containsAll(localIds)) {
+                LOG.warn(
+                        "member {} won the election with recovery_ids={}, but the local database has {}",
+                        leaderMember.name(),
+                        report.recoveryIds(),
+                        localIds);
+                recoveryConflict = true;
+                GuardedPeer.this.shutdown();
             }
         }
 

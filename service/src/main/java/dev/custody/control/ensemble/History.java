@@ -18,8 +18,8 @@ public record History(
     static final History UNREACHABLE = new History(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /**
-     * A member that has lost its log keeps its epoch. An ordinary election hears a second member of that epoch, but a forced
-     * recovery may not, so it goes by the last transaction.
+     * A member that has lost its log keeps its epoch. A forced recovery may hear no second member of that epoch, so it
+     * goes by the last transaction.
      */
     static final Comparator<History> RECOVERY_ORDER =
             Comparator.comparingLong(History::zxid).thenComparingLong(History::epoch);

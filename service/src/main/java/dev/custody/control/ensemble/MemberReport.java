@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param recovery null unless an operator has ordered one
  * @param regionId that of the member's data directory; null before its node's first contact with the region
  * @param protocolVersion 0 in the reports of release 0.2.0 and earlier
+ * @param recoveryIds the database's {@link RecoveryIds}, in every phase
  */
 public record MemberReport(
         @Wire(1) Ensemble ensemble,
@@ -20,7 +21,8 @@ public record MemberReport(
         @Wire(4) @Nullable History history,
         @Wire(5) @Nullable Recovery recovery,
         @Wire(6) @Nullable UUID regionId,
-        @Wire(7) int protocolVersion) {
+        @Wire(7) int protocolVersion,
+        @Wire(8) List<String> recoveryIds) {
     /** Members of earlier versions do not report their region, and their nodes cannot read the present placements. */
     static final int PROTOCOL_VERSION = 4;
 

@@ -121,7 +121,7 @@ final class RecoveryPort implements Closeable {
         }
     }
 
-    private static @Nullable MemberReport fetchReport(Ensemble ensemble, ZooKeeperMember member) {
+    static @Nullable MemberReport fetchReport(Ensemble ensemble, ZooKeeperMember member) {
         try (Socket socket = new Socket()) {
             socket.connect(new InetSocketAddress(member.host(), member.recoveryPort()), TIMEOUT_MILLIS);
             socket.setSoTimeout(TIMEOUT_MILLIS);

@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionTest {
     /**
@@ -69,19 +69,29 @@ class AdmissionTest {
             switch (memberStates[index]) {
                 case "-" -> {}
                 case "S" ->
-                    reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null, null, PROTOCOL_VERSION));
+                    reports.add(new MemberReport(
+                            ensemble, name, Phase.SERVING, null, null, null, PROTOCOL_VERSION, List.of()));
                 case "Y" ->
-                    reports.add(
-                            new MemberReport(ensemble, name, Phase.SYNCHRONIZING, null, null, null, PROTOCOL_VERSION));
-                case "s" -> reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null, null, 0));
+                    reports.add(new MemberReport(
+                            ensemble, name, Phase.SYNCHRONIZING, null, null, null, PROTOCOL_VERSION, List.of()));
+                case "s" ->
+                    reports.add(new MemberReport(ensemble, name, Phase.SERVING, null, null, null, 0, List.of()));
                 case "e" ->
-                    reports.add(new MemberReport(ensemble, name, Phase.ELECTING, new History(1, 9), null, null, 0));
+                    reports.add(new MemberReport(
+                            ensemble, name, Phase.ELECTING, new History(1, 9), null, null, 0, List.of()));
                 case "N" ->
                     reports.add(new MemberReport(
-                            ensemble, name, Phase.ELECTING, History.NONE, null, null, PROTOCOL_VERSION));
+                            ensemble, name, Phase.ELECTING, History.NONE, null, null, PROTOCOL_VERSION, List.of()));
                 case "F" ->
                     reports.add(new MemberReport(
-                            ensemble, name, Phase.ELECTING, new History(7, 9), null, new UUID(0, 2), PROTOCOL_VERSION));
+                            ensemble,
+                            name,
+                            Phase.ELECTING,
+                            new History(7, 9),
+                            null,
+                            new UUID(0, 2),
+                            PROTOCOL_VERSION,
+                            List.of()));
                 default -> {
                     History history = new History(1, Long.parseLong(memberStates[index]));
                     reports.add(new MemberReport(
@@ -91,7 +101,8 @@ class AdmissionTest {
                             history,
                             excluded == null ? null : new MemberReport.Recovery(excluded),
                             new UUID(0, 1),
-                            PROTOCOL_VERSION));
+                            PROTOCOL_VERSION,
+                            List.of()));
                 }
             }
         }
@@ -100,25 +111,44 @@ class AdmissionTest {
                 .isEqualTo(expected);
     }
 
-    /** Member a is intact, b has only an older snapshot left, and c replaces the other member of b's epoch. */
-    @Test
-    @ExpectedToFail(
-            value = "an election beside an empty member trusts the epoch of one that lost its log",
-            withExceptions = AssertionError.class)
-    void electsNoMemberWithoutLogBesideEmptyReplacement() {
+    /** Each history is EPOCH:COUNTER, with a last transaction of epoch 1, or - for an empty member. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # The second member has only an older snapshot left, and the third is a replacement or has lost its log too.
+            1:9 2:4 -,   true
+            1:9 2:4 2:2, true
+            # The first member is a former leader with uncommitted transactions.
+            1:9 2:4 2:4, false
+            1:9 2:4 1:4, false
+            # The member of the newest epoch lacks no transaction.
+            1:9 2:9 -,   false
+            1:9 2:9 2:4, false
+            """)
+    void electsNoMemberThatMayHaveLostItsLog(String histories, boolean expectsWait) {
         Ensemble ensemble = new Ensemble(
                 "north",
                 Stream.of("a", "b", "c")
                         .map(name -> new ZooKeeperMember(name, "127.0.0.1", 1, 2, 3, 4))
                         .toList());
-        var damagedHistory = new History(2, 0x1_0000_0004L);
-        List<MemberReport> reports = List.of(
-                new MemberReport(
-                        ensemble, "a", Phase.ELECTING, new History(1, 0x1_0000_0009L), null, null, PROTOCOL_VERSION),
-                new MemberReport(ensemble, "b", Phase.ELECTING, damagedHistory, null, null, PROTOCOL_VERSION),
-                new MemberReport(ensemble, "c", Phase.ELECTING, History.NONE, null, null, PROTOCOL_VERSION));
+        List<MemberReport> reports = new ArrayList<>();
+        for (String text : histories.split(" ", -1)) {
+            String[] fields = text.split(":", -1);
+            History history = text.equals("-")
+                    ? History.NONE
+                    : new History(Long.parseLong(fields[0]), ZxidUtils.makeZxid(1, Long.parseLong(fields[1])));
+            String name = ensemble.listNames().get(reports.size());
+            reports.add(
+                    new MemberReport(ensemble, name, Phase.ELECTING, history, null, null, PROTOCOL_VERSION, List.of()));
+        }
 
-        assertThat(Admission.decideAdmission(ensemble, reports)).isNotEqualTo(new Admission.Elect(damagedHistory));
+        Admission admission = Admission.decideAdmission(ensemble, reports);
+
+        if (expectsWait) {
+            assertThat(admission.findWaitReason()).contains("may have lost its log", "custody region recover");
+            assertThat(RecoveryPlan.planRecovery(ensemble, reports).message()).contains("from the configuration on a");
+        } else {
+            assertThat(admission).isEqualTo(new Admission.Elect(reports.get(1).history()));
+        }
     }
 
     @Test
@@ -136,8 +166,17 @@ class AdmissionTest {
                         new History(65_537, 0x1_0001_0000_0009L, List.of("id")),
                         null,
                         null,
-                        PROTOCOL_VERSION),
-                new MemberReport(ensemble, "b", Phase.ELECTING, new History(65_538, 0), null, null, PROTOCOL_VERSION));
+                        PROTOCOL_VERSION,
+                        List.of()),
+                new MemberReport(
+                        ensemble,
+                        "b",
+                        Phase.ELECTING,
+                        new History(65_538, 0),
+                        null,
+                        null,
+                        PROTOCOL_VERSION,
+                        List.of()));
 
         assertThat(RecoveryPlan.planRecovery(ensemble, reports).message()).contains("from the configuration on a");
         assertThat(Admission.decideAdmission(ensemble, reports).findWaitReason())

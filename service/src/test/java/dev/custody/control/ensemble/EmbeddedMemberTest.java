@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In every test, members a and b have committed /data/second while c was down, and then all have stopped. */
 class EmbeddedMemberTest extends EnsembleFixture {
@@ -81,7 +80,14 @@ class EmbeddedMemberTest extends EnsembleFixture {
         Ensemble members = ensemble.getEnsemble();
         History newest = new MemberDirectory(ensemble.getDirectory("a")).loadHistory();
         MemberReport report = new MemberReport(
-                members, "a", MemberReport.Phase.ELECTING, newest, null, null, MemberReport.PROTOCOL_VERSION);
+                members,
+                "a",
+                MemberReport.Phase.ELECTING,
+                newest,
+                null,
+                null,
+                MemberReport.PROTOCOL_VERSION,
+                List.of());
         int portNumber = members.findMember("a").recoveryPort();
         // Member a reports its history but never votes, as if it had crashed right after the comparison.
         try (RecoveryPort port =
@@ -159,30 +165,84 @@ class EmbeddedMemberTest extends EnsembleFixture {
         assertAllMembersHold("first", "third");
     }
 
-    /** A server that skips admission stands for member a, which kept running through the second recovery while it was cut off. */
     @Test
-    @ExpectedToFail(
-            value = "only a restarted member compares recovery IDs before it votes",
-            withExceptions = AssertionError.class)
     void runningMemberThatIndependentRecoveryGaveUpWinsNoElection() throws Exception {
         recoverTwiceIndependently();
         ensemble.stopMembers("b");
         await().atMost(TestEnsemble.TIMEOUT)
                 .until(() -> !ensemble.getMember("c").isServing());
-        var directory = new MemberDirectory(ensemble.getDirectory("a"));
-        // The first recovery's members have held more elections than the second's.
-        for (String fileName : List.of("acceptedEpoch", "currentEpoch")) {
-            Files.writeString(directory.path().resolve("version-2").resolve(fileName), "65600");
+        raiseEpochs("a");
+
+        try (var givenUp = new RunningMember("a")) {
+            await().atMost(TestEnsemble.TIMEOUT)
+                    .until(() -> givenUp.server.hasSynchronized()
+                            || String.valueOf(ensemble.getMember("c").findWaitReason())
+                                    .contains("different region recoveries: [[a], [c]]"));
+            assertThat(givenUp.server.hasSynchronized()).isFalse();
         }
-        Ensemble members = ensemble.getEnsemble();
-        var server = new GuardedPeer(members, members.findMember("a"), "127.0.0.1", directory, History.NONE, _ -> {});
 
-        try {
+        // Without b's database, only c can supply the second recovery's.
+        ensemble.wipeDirectory("a");
+        ensemble.wipeDirectory("b");
+        ensemble.startMembers("a", "b");
+        ensemble.getMember("c").orderRecovery(List.of());
+        assertAllMembersHold("first", "third");
+    }
+
+    /** The two recoveries are symmetric, so c is the given-up member here. */
+    @Test
+    void runningMemberCopiesDatabaseOfQuorumOfIndependentRecovery() throws Exception {
+        recoverTwiceIndependently();
+        ensemble.stopMembers("b");
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> !ensemble.getMember("c").isServing());
+        raiseEpochs("a");
+        ensemble.wipeDirectory("b");
+        ensemble.copyDirectory("a", "b");
+
+        try (var _ = new RunningMember("a");
+                var _ = new RunningMember("b")) {
+            ensemble.awaitServing();
+
+            assertThat(listZnodes("c")).containsExactlyInAnyOrder("first", "second", "abandoned", "abandoned-too");
+            assertThat(ensemble.getDirectory("c").resolve("previous")).isNotEmptyDirectory();
+        }
+    }
+
+    /** As if the member had taken part in more elections than the others. */
+    private void raiseEpochs(String name) throws IOException {
+        for (String fileName : List.of("acceptedEpoch", "currentEpoch")) {
+            Files.writeString(ensemble.getDirectory(name).resolve("version-2").resolve(fileName), "65600");
+        }
+    }
+
+    /** A server that skips admission, like one that has kept running while it was cut off. */
+    private final class RunningMember implements AutoCloseable {
+        private final GuardedPeer server;
+        private final RecoveryPort port;
+
+        RunningMember(String name) throws IOException {
+            Ensemble members = ensemble.getEnsemble();
+            ZooKeeperMember member = members.findMember(name);
+            var directory = new MemberDirectory(ensemble.getDirectory(name));
+            List<String> recoveryIds = directory.loadHistory().recoveryIds();
+            server = new GuardedPeer(members, member, member.host(), directory, History.NONE, _ -> {});
+            port = new RecoveryPort(new InetSocketAddress(member.host(), member.recoveryPort()));
+            port.start(() -> new MemberReport(
+                    members,
+                    name,
+                    server.getPhase(),
+                    server.findElectingHistory(),
+                    null,
+                    null,
+                    MemberReport.PROTOCOL_VERSION,
+                    recoveryIds));
             server.start();
-            await().atMost(TestEnsemble.TIMEOUT).until(server::hasSynchronized);
+        }
 
-            assertThat(listZnodes("a")).containsExactlyInAnyOrder("first", "third");
-        } finally {
+        @Override
+        public void close() throws IOException, InterruptedException {
+            port.close();
             server.shutdown();
             server.join();
         }
