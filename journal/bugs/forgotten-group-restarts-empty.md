@@ -6,6 +6,8 @@
 - **Cause.** Such a group looks new, and a new group waits only 3 s for a silent node.
 - **Fix.** No group is placed while all the region's earlier groups still wait for its storage nodes.
 - **Rejected.** Removing the 3 s timeout: in a region that was ever recovered, one stopped node would then block every new group.
-- **Limit.** If the recovered configuration has no group at all, nothing waits, and a lost group still starts empty beside its kept copy.
-- **Cost.** `group apply` of a new group is refused during that wait.
-- **Test.** `MaintenanceTest.placesNoGroupWhileRegionRecoveryAwaitsStorageNodes`.
+- **Gaps in that fix,** found by reading. If the recovered configuration had no started group, nothing waited. A placement that is created before any group has resumed, or that the recovery found
+  unstarted, now has no timeout, and `group recover` ends its wait. A running node could also place a group before it had noticed the recovery, so each placement now reads the generation first.
+- **Cost.** `group apply` of a new group is refused, or waits, until every storage node has answered. Each batch of new groups takes one more ZooKeeper write.
+- **Tests.** `MaintenanceTest.placesNoGroupWhileRegionRecoveryAwaitsStorageNodes` and `firstGroupsAfterRegionRecoveryAwaitAllStorageNodes`;
+  `RecoveryTest.newPlacementWaitsForSilentHolderUntilRegionRecoveryHasEnded` and the two after it.

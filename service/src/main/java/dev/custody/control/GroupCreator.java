@@ -2,7 +2,7 @@ package dev.custody.control;
 
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
-import dev.custody.replication.GroupRecovery;
+import dev.custody.model.RecoveryState.Phase;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -74,14 +74,15 @@ final class GroupCreator {
     private void placeGroups(List<String> names) {
         while (!listUnplaced(names).isEmpty()) {
             caches.synchronizeAll();
-            checkRecoveryEnded();
+            fence.refreshFence();
+            Phase phase = choosePhase();
             LoadTable loads = createLoadTable();
             List<String> unplaced = listUnplaced(names);
             for (int start = 0; start < unplaced.size(); start += GROUPS_PER_TRANSACTION) {
                 List<String> batch = unplaced.subList(start, Math.min(unplaced.size(), start + GROUPS_PER_TRANSACTION));
                 if (!tryCreatePlacements(batch.stream()
                         .map(loads::placeGroup)
-                        .map(this::applyGeneration)
+                        .map(placement -> applyGeneration(placement, phase))
                         .toList())) {
                     break;
                 }
@@ -91,26 +92,31 @@ final class GroupCreator {
     }
 
     /**
-     * A new group does not wait for a silent node, which may hold a group of that name that a region recovery lost. Once any
-     * group has resumed, every storage node has answered or was named as lost.
+     * A silent node may hold a group of the same name that a region recovery lost. Once any group has resumed, every storage node
+     * has answered or was named as lost. In a region without groups, the first ones therefore wait as recovered ones do.
      */
-    private void checkRecoveryEnded() {
+    private Phase choosePhase() {
         List<Placement> startedGroups = caches.placements().getValues().values().stream()
                 .filter(placement -> placement.term() > 0)
                 .toList();
-        if (!startedGroups.isEmpty()
-                && startedGroups.stream()
-                        .allMatch(placement -> placement.recovery().awaitsAllNodes())) {
+        if (startedGroups.isEmpty()) {
+            return Phase.REGION_RECOVERED;
+        } else if (startedGroups.stream()
+                .allMatch(placement -> placement.recovery().awaitsAllNodes())) {
             throw RegionException.createRefusal(
                     "region %s was recovered, and creates no group until all its storage nodes have answered; start them, or name them in `custody group recover --all --lost`"
                             .formatted(caches.getRegionState().name()));
         }
+        return Phase.CREATED_AFTER_RECOVERY;
     }
 
     /** A region recovery may have lost an earlier placement of the same name, whose copies still exist. */
-    private Placement applyGeneration(Placement placement) {
+    private Placement applyGeneration(Placement placement, Phase phase) {
         long generation = fence.getGeneration();
-        return generation == 0 ? placement : GroupRecovery.startGeneration(placement, generation);
+        return generation == 0
+                ? placement
+                : placement.withRecovery(
+                        placement.recovery().startGeneration(generation).withPhase(phase));
     }
 
     private LoadTable createLoadTable() {

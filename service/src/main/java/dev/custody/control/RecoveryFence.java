@@ -37,6 +37,12 @@ final class RecoveryFence {
         isGenerationOutdated = true;
     }
 
+    /** Like {@link #fencePlacements}, for a caller that may have overtaken {@link #recordReconnection}. */
+    void refreshFence() {
+        isGenerationOutdated = true;
+        fencePlacements();
+    }
+
     /** Blocks on ZooKeeper only if there is work. Call it from one thread. */
     void fencePlacements() {
         if (isGenerationOutdated) {

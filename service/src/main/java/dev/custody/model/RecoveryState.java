@@ -35,6 +35,9 @@ public record RecoveryState(
         /** The in-sync set may be outdated, so every storage node must report its copy. */
         @Stored("REGION_RECOVERED")
         REGION_RECOVERED,
+        /** Like {@code REGION_RECOVERED}, for a group placed after another has resumed. It waits only briefly for silent nodes. */
+        @Stored("CREATED_AFTER_RECOVERY")
+        CREATED_AFTER_RECOVERY,
         /** An operator has chosen the members. */
         @Stored("GROUP_RECOVERED")
         GROUP_RECOVERED
@@ -56,7 +59,7 @@ public record RecoveryState(
     }
 
     public boolean awaitsAllNodes() {
-        return phase == Phase.REGION_RECOVERED;
+        return phase == Phase.REGION_RECOVERED || phase == Phase.CREATED_AFTER_RECOVERY;
     }
 
     public RecoveryState startGeneration(long newGeneration) {

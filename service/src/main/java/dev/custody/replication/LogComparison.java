@@ -134,8 +134,11 @@ final class LogComparison {
         return copies.stream().mapToLong(copy -> copy.log().term()).reduce(placement.term(), Math::max);
     }
 
+    /** Just after a region recovery, a group may only look new, while a silent node holds its data. */
     private boolean hasNewGroupTimedOut() {
-        return isNewGroup() && context.getTickCount() - startTick >= NEW_GROUP_TIMEOUT_TICKS;
+        return isNewGroup()
+                && placement.recovery().phase() != RecoveryState.Phase.REGION_RECOVERED
+                && context.getTickCount() - startTick >= NEW_GROUP_TIMEOUT_TICKS;
     }
 
     /** No timeout applies to a group with data: only its last member can show that the other two disks are old. */

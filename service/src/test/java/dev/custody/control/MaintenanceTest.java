@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -149,6 +150,8 @@ class MaintenanceTest {
         resumeGroup(node);
         node.createGroups(List.of("later")).join();
         assertThat(node.findPlacement("later").recovery().generation()).isEqualTo(1);
+        assertThat(node.findPlacement("later").recovery().phase())
+                .isEqualTo(RecoveryState.Phase.CREATED_AFTER_RECOVERY);
     }
 
     @Test
@@ -164,6 +167,30 @@ class MaintenanceTest {
 
         assertThat(node.findPlacement("forgotten")).isNull();
         assertThat(node.createGroups(List.of(GROUP_NAME))).isCompleted();
+    }
+
+    /** Nothing tells this creator's fence of the reconnection, as when a request overtakes the connection's listener. */
+    @Test
+    void firstGroupsAfterRegionRecoveryAwaitAllStorageNodes() throws IOException, InterruptedException {
+        CuratorFramework curator = region.startPairedNodes(3).getFirst().getCurator();
+        RegionCaches caches = RegionCaches.createCaches(curator, _ -> {});
+        caches.listCaches().forEach(ZnodeCache::reloadValues);
+        var fence = new RecoveryFence(curator, caches);
+        fence.fencePlacements();
+        var creator = new GroupCreator(curator, caches, fence, Runnable::run);
+        region.recoverStore();
+        await().atMost(TestEnsemble.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            caches.listCaches().forEach(ZnodeCache::reloadValues);
+            caches.synchronizeAll();
+        });
+
+        creator.createGroups(List.of("first")).join();
+        creator.createGroups(List.of("second")).join();
+
+        assertThat(caches.placements().getValues().values()).hasSize(2).allSatisfy(placement -> {
+            assertThat(placement.version()).isZero();
+            assertThat(placement.recovery()).isEqualTo(RecoveryState.NONE.startGeneration(1));
+        });
     }
 
     private void resumeGroup(ZooKeeperRegion node) {

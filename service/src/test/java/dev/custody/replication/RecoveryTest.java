@@ -3,6 +3,7 @@ package dev.custody.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.Placement;
+import dev.custody.model.RecoveryState.Phase;
 import dev.custody.replication.GroupRecovery.Plan;
 import dev.custody.simulation.InMemoryVolume;
 import java.util.List;
@@ -83,6 +84,52 @@ class RecoveryTest extends GroupFixture {
         startNodes("n1", "n2", "n3", "n4", "n5");
 
         assertGroupConvergesWith(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n3", "n1"})
+    void newPlacementWaitsForSilentHolderUntilRegionRecoveryHasEnded(String thirdReplica) {
+        placeGroupAgainWithoutHolder(thirdReplica, Phase.REGION_RECOVERED);
+        assertGroupStallsForSeconds(50);
+
+        startNodes("n3");
+
+        assertGroupConvergesWith(3);
+    }
+
+    @Test
+    void newPlacementStartsWithoutNodeThatOperatorNamesAsLost() {
+        placeGroupAgainWithoutHolder("n1", Phase.REGION_RECOVERED);
+        runForSeconds(10);
+
+        recoverGroup(Set.of("n3"), false);
+
+        history.discardFrom(0);
+        region.commitWrites(groupId, 2);
+        assertGroupConvergesWith(2);
+    }
+
+    @Test
+    void newPlacementDoesNotWaitForSilentNodeAfterRegionRecoveryHasEnded() {
+        placeGroupAgainWithoutHolder("n1", Phase.CREATED_AFTER_RECOVERY);
+
+        history.discardFrom(0);
+        region.commitWrites(groupId, 2);
+
+        assertGroupConvergesWith(2);
+    }
+
+    /** Only n3 still has a copy, and it stays down. */
+    private void placeGroupAgainWithoutHolder(String thirdReplica, Phase phase) {
+        cutPower("n1", "n2", "n3", "n4", "n5");
+        List<String> replicas = List.of("n4", "n5", thirdReplica);
+        var placement = new Placement(groupId, getPlacement().groupName(), 0, "n4", replicas, 0, 0, null, List.of());
+        region.getCatalog()
+                .restorePlacements(List.of(placement.withRecovery(
+                        placement.recovery().startGeneration(1).withPhase(phase))));
+        region.getNode("n1").replaceVolume(new InMemoryVolume());
+        region.getNode("n2").replaceVolume(new InMemoryVolume());
+        startNodes("n1", "n2", "n4", "n5");
     }
 
     @Test
