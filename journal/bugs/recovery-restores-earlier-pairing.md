@@ -6,4 +6,5 @@
 - **Fix.** `--replace` also adopts a region that is already paired with the survivor. A client configuration that lists the replaced region
   looks the same, so a region now remembers the peers that it replaced, and refuses them.
 - **Regression.** That list lacks the replacements by 0.2.0: see `replaced-region-is-adopted-again.md`.
-- **Tests.** `RegionIdentityTest.repeatsReplacementThatRegionRecoveryHasUndone` and `MaintenanceTest.neverAdoptsReplacedPeerAgain`.
+- **Exit code.** Such a recovery exited with 1, because its wait for the quorum met the pairing check. That is now a warning.
+- **Tests.** `RegionIdentityTest.repeatsReplacementThatRegionRecoveryHasUndone`, `reportsRegionRecoveryThatRestoresEarlierPairingAsDone` and `MaintenanceTest.neverAdoptsReplacedPeerAgain`.

@@ -1268,7 +1268,9 @@ components:
           type: [array, 'null']
           items: {type: string}
         replace:
-          description: Adopt a new region of the same name in place of the stored peer
+          description: >-
+            Adopt a new region of the same name in place of the stored peer. This region cannot inspect the new one, so
+            check first that it is unpaired, or lists the stored peer in its predecessor_ids
           type: boolean
     PinRequest:
       type: object

@@ -18,10 +18,12 @@ public final class MaintenanceClient {
     private final ApiClient region;
     private final Deadline deadline;
     private final OutageRetrier retrier;
+    private final Consumer<String> warningListener;
 
     public MaintenanceClient(ApiClient region, Deadline deadline, Consumer<String> warningListener) {
         this.region = region;
         this.deadline = deadline;
+        this.warningListener = warningListener;
         retrier = new OutageRetrier(deadline, warningListener);
     }
 
@@ -63,6 +65,17 @@ public final class MaintenanceClient {
 
     /** Waits until a node is ready and names a live controller, which takes a quorum. */
     public void awaitQuorum() {
+        try {
+            awaitController();
+        } catch (PairingCheck.MismatchException mismatch) {
+            // The recovery has succeeded, and has restored an earlier pairing.
+            warningListener.accept(String.valueOf(mismatch.getMessage()));
+            region.skipPairingCheck();
+            awaitController();
+        }
+    }
+
+    private void awaitController() {
         while (!retrier.retryRequest(region::listNodes).nodes().stream()
                 .anyMatch(node -> node.controller() && node.live())) {
             if (deadline.hasExpired()) {

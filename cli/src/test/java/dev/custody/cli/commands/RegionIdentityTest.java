@@ -5,9 +5,11 @@ import static dev.custody.cli.ApiSamples.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeState;
+import dev.custody.api.model.RegionRecoveryView;
 import dev.custody.api.model.RegionView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
@@ -81,6 +83,24 @@ class RegionIdentityTest {
                 cluster.north.listRequests("/v1/region/pair").getFirst().body();
         assertThat(request.required("replace").asBoolean()).isTrue();
         assertThat(request.required("region_id").asText()).isEqualTo(OTHER_ID.toString());
+    }
+
+    @Test
+    void reportsRegionRecoveryThatRestoresEarlierPairingAsDone() {
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", SOUTH_ID);
+        var controller = new NodeList.NodeView("north-1", null, NodeState.UP, true, true, false, true, "", "", 0, 0);
+        cluster.north.setHandler(
+                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(controller)));
+        cluster.north.setHandler("/v1/region", _ -> new ApiError(ApiError.Code.UNAVAILABLE, "starting"));
+        cluster.north.setHandler("/v1/region/recover", _ -> {
+            setIdentity(cluster.north, "north", NORTH_ID, SOUTH_ID, "0.3.0");
+            return new RegionRecoveryView(false, List.of("north-3"), "region north continues");
+        });
+
+        FakeCluster.Result result = cluster.runCommand("region recover --region north --yes");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
+        assertThat(result.stderr()).contains("custody region pair --replace");
     }
 
     @ParameterizedTest
