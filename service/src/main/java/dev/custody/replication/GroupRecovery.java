@@ -57,15 +57,22 @@ public final class GroupRecovery {
                 Placements.createUnverifiedMembers(Placements.listNames(placement.inSync())));
     }
 
-    /** Lists the in-sync members whose incomplete copies stall a log comparison. {@code reports} are those of all members. */
+    /** Lists the in-sync members whose incomplete or damaged copies stall a group. {@code reports} are those of all members. */
     public static List<String> listEmptiedMembers(Placement placement, Map<String, CopyReport> reports) {
         Collection<CopyReport> copies = reports.values();
         boolean hasRunningMember =
                 copies.stream().anyMatch(copy -> placement.inSync().contains(copy.node()));
         if (placement.recovery().acceptedPosition() != null) {
-            boolean isStalled = !hasRunningMember
-                    && copies.stream().noneMatch(copy -> Placements.hasAcceptedPosition(placement, copy.log()));
-            return isStalled ? listNames(copies, copy -> !copy.log().complete()) : List.of();
+            List<CopyReport> holders = copies.stream()
+                    .filter(copy -> Placements.hasAcceptedPosition(placement, copy.log()))
+                    .toList();
+            if (holders.isEmpty()) {
+                return hasRunningMember
+                        ? List.of()
+                        : listNames(copies, copy -> !copy.log().complete());
+            }
+            // A damaged winner may be unable to read what the others lack.
+            return holders.stream().allMatch(copy -> copy.log().damaged()) ? listNames(holders, _ -> true) : List.of();
         }
         List<String> emptiedNames = listNames(copies, copy -> !Placements.isInSyncCopy(placement, copy.log()));
         boolean isStalled = !hasRunningMember && reports.size() - emptiedNames.size() < Placements.MIN_COPY_COUNT;

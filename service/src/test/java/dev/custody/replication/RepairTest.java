@@ -16,6 +16,7 @@ import dev.custody.storage.file.FileKind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -122,13 +123,36 @@ class RepairTest extends GroupFixture {
 
     @Test
     void regionRecoveryDoesNotPassOverDamagedCopyForOutdatedOnes() {
+        recoverRegionWithDamagedNewestCopy(5, 30);
+
+        assertEquals(region.getNode("n3").getNodeId(), getPlacement().primary());
+    }
+
+    /** The log no longer has the entries that the others lack, and the image is unreadable. */
+    @Test
+    void namesDamagedCopyThatStallsGroupAfterRegionRecovery() {
+        recoverRegionWithDamagedNewestCopy(300, 900);
+        runForSeconds(30);
+        assertEquals(List.of(), region.listPrimaries(groupId));
+
+        assertEquals(
+                List.of("n3"),
+                GroupRecovery.listEmptiedMembers(
+                        getPlacement(), region.surveyCopies(getPlacement(), listInSyncNames())));
+
+        assertTrue(recoverGroup(Set.of("n3"), true).message().contains("every write that n2 lacks is lost"));
+        history.discardFrom(3);
+        region.commitWrites(groupId, 1);
+    }
+
+    private void recoverRegionWithDamagedNewestCopy(int missedWriteCount, int delaySeconds) {
         List<Placement> catalogBackup = region.getCatalog().listPlacements();
         cutPower("n1");
         region.getCatalog().setReplicas(groupId, List.of("n3", "n2", "n4"));
         region.waitForConvergence();
         cutPower("n2");
-        region.commitWrites(groupId, 5);
-        runForSeconds(30);
+        region.commitWrites(groupId, missedWriteCount);
+        runForSeconds(delaySeconds);
         damageIndexes("n3");
         cutPower("n4");
         startNodes("n3", "n4");
@@ -142,8 +166,6 @@ class RepairTest extends GroupFixture {
 
         startNodes("n1", "n2", "n3", "n4", "n5");
         region.waitUntil("the comparison ends", () -> !getPlacement().recovery().awaitsAllNodes());
-
-        assertEquals(region.getNode("n3").getNodeId(), getPlacement().primary());
     }
 
     @Test
