@@ -224,8 +224,7 @@ final class RegionRoutes {
     private static RegionStatus.@Nullable Seeding estimateSeeding(List<GroupReply.Status> statuses) {
         List<GroupReply.Status> seeding = statuses.stream()
                 .filter(status -> status.state() != CustodyState.STANDBY)
-                .filter(status ->
-                        status.protection() == Protection.SEEDING || status.protection() == Protection.CATCHING_UP)
+                .filter(RegionRoutes::isSeedingOrCatchingUp)
                 .toList();
         if (seeding.isEmpty()) {
             return null;
@@ -240,6 +239,16 @@ final class RegionRoutes {
                 seeding.size(),
                 remainingBytes,
                 (double) remainingBytes / seeding.getFirst().linkBytesPerSecond());
+    }
+
+    /** {@code standby_full} hides both states. A group without a snapshot in the standby has no age. */
+    private static boolean isSeedingOrCatchingUp(GroupReply.Status status) {
+        if (status.protection() != Protection.STANDBY_FULL) {
+            return status.protection() == Protection.SEEDING || status.protection() == Protection.CATCHING_UP;
+        }
+        return !status.splitBrainRisk()
+                && (status.ageSeconds() == null
+                        || (status.rpoMillis() != null && status.ageSeconds() * 1000 > status.rpoMillis()));
     }
 
     private NodeList listNodes() {

@@ -52,6 +52,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile Stall stall;
         volatile GroupReply.PeerStatus peer;
         volatile boolean deleted;
+        volatile Double ageSeconds = 0.0;
         volatile long divergedBytes;
         volatile long remainingBytes;
         volatile long nextDeltaBytes;
@@ -105,7 +106,7 @@ final class FakeRegion implements Region, GroupClient {
                 group.split ? Protection.SPLIT : group.protection,
                 group.stall,
                 0.0,
-                0.0,
+                group.ageSeconds,
                 WriteRestriction.NONE,
                 group.divergedBytes,
                 group.divergedBytes,

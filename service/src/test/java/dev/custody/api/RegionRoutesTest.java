@@ -94,6 +94,20 @@ class RegionRoutesTest {
     }
 
     @Test
+    void countsUnprotectedGroupsWithAFullStandbyAsSeeding() {
+        api.createGroups("seeding", "catching-up", "current");
+        for (String name : List.of("seeding", "catching-up", "current")) {
+            api.region.getGroup(name).protection = Protection.STANDBY_FULL;
+            api.region.getGroup(name).divergedBytes = 100;
+        }
+        api.region.getGroup("seeding").ageSeconds = null;
+        api.region.getGroup("catching-up").ageSeconds = 3600.0;
+
+        assertThat(api.get("/v1/status", RegionStatus.class).seeding())
+                .isEqualTo(new RegionStatus.Seeding(2, 200, 200));
+    }
+
+    @Test
     void countsWritesAfterCurrentDeltaAsRemaining() {
         api.createGroups("busy");
         FakeRegion.Group group = api.region.getGroup("busy");

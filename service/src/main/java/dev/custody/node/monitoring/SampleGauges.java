@@ -102,7 +102,7 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
         registerGauge(
                 "peer.branch.max.age.seconds",
                 "The age of the oldest write to a split group that the peer region lacks",
-                sample -> sample.findMaxOverGroups(readBranch(branch -> requireNonNullElse(branch.ageSeconds(), 0.0))));
+                sample -> sample.findMaxOverGroups(SampleGauges::computeMaxBranchAgeSeconds));
         registerGauge(
                 "backups",
                 "Backups of the groups that this node leads",
@@ -155,6 +155,14 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
 
     private static ToDoubleFunction<Status> readBranch(ToDoubleFunction<PeerBranchStatus> getValue) {
         return group -> group.peerBranch() == null ? 0 : getValue.applyAsDouble(group.peerBranch());
+    }
+
+    /** A peer that does not answer may have discarded its branch, and then lacks every write since the fork. */
+    private static double computeMaxBranchAgeSeconds(Status group) {
+        if (group.peerBranch() != null && group.peerBranch().ageSeconds() != null) {
+            return group.peerBranch().ageSeconds();
+        }
+        return group.protection() == Protection.SPLIT ? requireNonNullElse(group.ageSeconds(), 0.0) : 0;
     }
 
     /** Unmirrored writes of unknown age count as older than the RPO. */
