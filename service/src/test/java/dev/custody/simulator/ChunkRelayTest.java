@@ -12,6 +12,7 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.JobAction;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.replication.ReplicationMessage.SharedPayload;
+import dev.custody.simulation.NetworkFabric;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,11 +61,24 @@ class ChunkRelayTest {
         checkResyncCompletes();
 
         assertThat(sentBytes).isLessThan((long) (DELTA_BYTES * 1.01));
+        assertThat(sharings.stream().map(PayloadSharing::entryNode).distinct()).hasSize(3);
+    }
+
+    /** Shares follow the rates of the paths, so they are determined only while the paths limit the transfer. */
+    @Test
+    void sharesChunksEvenlyAmongEqualPaths() {
+        for (String nodeName : pair.north.region().listNodeNames()) {
+            pair.link.setInboundQueue(nodeName, new NetworkFabric.InboundQueue(100_000, false));
+        }
+
+        checkResyncCompletes();
+
+        assertThat(sentBytes).isLessThan((long) (DELTA_BYTES * 1.01));
         assertThat(sharings.stream()
                         .collect(Collectors.groupingBy(PayloadSharing::entryNode))
                         .values())
                 .hasSize(3)
-                .allMatch(share -> share.size() > sharings.size() / 5);
+                .allMatch(share -> share.size() > sharings.size() / 4);
     }
 
     @ParameterizedTest
