@@ -334,6 +334,11 @@ public final class DeltaTransfer implements Flow {
         long stagedAddress = acknowledgement.stagedAddress();
         remainingBlockCount = Math.max(0, remainingBlockCount - acknowledgeChunks(stagedAddress));
         if (sharesPayloads) {
+            // A follower whose payload has timed out is no longer an entry node.
+            if (acknowledgement.entryNodes().size() < entryNodes.size()
+                    || window.getFollowers().isLate()) {
+                window.limitToCommitRate();
+            }
             entryNodes = acknowledgement.entryNodes();
         }
         SentChunk oldest = window.findOldestChunk();

@@ -52,6 +52,11 @@ final class FollowerShare {
         return availableBytes;
     }
 
+    /** Returns whether the last commit exceeded the target delay, or the transfer has stalled since. */
+    boolean isLate() {
+        return isLate;
+    }
+
     int limitChunkBytes(int maxBytes) {
         long chunkBytes = maxBytes;
         for (FollowerWindow window : windows) {

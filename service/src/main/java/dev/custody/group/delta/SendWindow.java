@@ -19,6 +19,12 @@ final class SendWindow {
     /** What a transfer may have uncommitted beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
     private static final long MAX_QUEUED_BYTES = 56 << 20;
 
+    /** Keeps a queue below the 8 s after which a follower takes a payload for lost. See {@link #limitToCommitRate}. */
+    private static final long COMMIT_QUEUE_MILLIS = 2_000;
+
+    /** A late chunk delays the commit of all later ones, so commits come in bursts. */
+    private static final long COMMIT_RATE_INTERVAL_MILLIS = 10_000;
+
     static final long INITIAL_WINDOW_BYTES = 4 << 20;
     private static final long RATE_INTERVAL_MILLIS = 250;
 
@@ -44,6 +50,8 @@ final class SendWindow {
     private final Map<Long, Long> receiptMillisByEndAddress = new HashMap<>();
     private final FollowerShare followers;
     private final RateEstimator receipts = new RateEstimator(RATE_INTERVAL_MILLIS);
+    private final RateEstimator commits = new RateEstimator(COMMIT_RATE_INTERVAL_MILLIS);
+    private boolean followsCommitRate;
     private long unacknowledgedBytes;
     private long unreceivedBytes;
     private long receivedBytes;
@@ -73,6 +81,15 @@ final class SendWindow {
         }
     }
 
+    /**
+     * From now on, the queue grows only with the rate of commits. In front of a slow follower, {@link #MAX_QUEUED_BYTES} outlast
+     * the timeouts of payloads and probes, and are then sent twice. The limit is not the default, because it also slows a
+     * transfer whose commits take longer than {@link #COMMIT_QUEUE_MILLIS} for another reason.
+     */
+    void limitToCommitRate() {
+        followsCommitRate = true;
+    }
+
     ChunkRoutes getRoutes() {
         return routes;
     }
@@ -94,7 +111,7 @@ final class SendWindow {
         long delayMillis = scheduler.getLinkStatus().delayMillis();
         long bytesPerSecond = receipts.getBytesPerSecond(loop.getMonotonicMillis());
         long maxUnreceivedBytes = INITIAL_WINDOW_BYTES + bytesPerSecond * (delayMillis + NODE_QUEUE_MILLIS) / 1000;
-        long maxUnacknowledgedBytes = MAX_QUEUED_BYTES + bytesPerSecond * delayMillis / 1000;
+        long maxUnacknowledgedBytes = computeMaxQueuedBytes() + bytesPerSecond * delayMillis / 1000;
         return Math.min(
                 Math.min(maxUnacknowledgedBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
                 path.getAvailableBytes());
@@ -158,6 +175,7 @@ final class SendWindow {
             stagingMillis =
                     Math.max(stagingMillis, requireNonNull(receiptMillisByEndAddress.remove(chunk.endAddress())));
             followers.recordCommit(chunk.byteCount(), nowMillis - stagingMillis);
+            commits.addBytes(nowMillis, chunk.byteCount());
             dataBlockCount += chunk.dataBlockCount();
             progressMillis = nowMillis;
             path.recordLatency(nowMillis - chunk.sendMillis());
@@ -173,6 +191,14 @@ final class SendWindow {
         receiptMillisByEndAddress.clear();
         chunks.clear();
         scheduler.handleFlowChange();
+    }
+
+    private long computeMaxQueuedBytes() {
+        if (!followsCommitRate) {
+            return MAX_QUEUED_BYTES;
+        }
+        long bytesPerSecond = commits.getBytesPerSecond(loop.getMonotonicMillis());
+        return Math.min(MAX_QUEUED_BYTES, INITIAL_WINDOW_BYTES + bytesPerSecond * COMMIT_QUEUE_MILLIS / 1000);
     }
 
     private boolean isStalled() {
