@@ -203,7 +203,8 @@ final class JobRoutes {
                                 preconditions.get(group.getName()),
                                 !group.status().runningServers().isEmpty(),
                                 null,
-                                findNewerPeerEpoch(group.status())))
+                                findNewerPeerEpoch(group.status()),
+                                group.status().splitBrainRisk()))
                 .toList();
     }
 

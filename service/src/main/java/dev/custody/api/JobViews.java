@@ -70,7 +70,7 @@ final class JobViews {
                 needsPeerPart(definition));
     }
 
-    /** A job that has taken exactly the groups that its request names leaves none to the other region. */
+    /** A job that has taken exactly the groups that its request names leaves none to the other region, unless one may be split. */
     private static boolean needsPeerPart(JobDefinition definition) {
         JobParameters parameters = definition.parameters();
         if (!ROLE_ACTIONS.contains(parameters.action())) {
@@ -78,7 +78,8 @@ final class JobViews {
         }
         List<String> groupNames =
                 definition.groups().stream().map(JobDefinition.Group::name).toList();
-        return !parameters.selectionDigest().equals(JobRequests.digestGroups(GroupSelection.selectNames(groupNames)));
+        return definition.groups().stream().anyMatch(JobDefinition.Group::splitBrainRisk)
+                || !parameters.selectionDigest().equals(JobRequests.digestGroups(GroupSelection.selectNames(groupNames)));
     }
 
     static <T> Map<String, T> mapByGroupName(Job job, Map<Integer, T> valuesByGroupIndex) {

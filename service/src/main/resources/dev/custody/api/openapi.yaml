@@ -1140,7 +1140,7 @@ components:
           additionalProperties: {$ref: '#/components/schemas/Reprotection'}
         new_group: {type: [string, 'null'], description: The group that restore_as_group creates}
         needs_peer_part:
-          description: Whether the request is complete only with a job of the same ID in the other region. False for a plan
+          description: Whether the request is complete only with a job of the same ID in the other region, as for a flagged group's pause. False for a plan
           type: boolean
     JobView.Result:
       type: object

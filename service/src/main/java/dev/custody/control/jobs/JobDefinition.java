@@ -31,6 +31,7 @@ public record JobDefinition(
      * @param backupId null unless the job selects backups. It then has one entry for each, and those of one group are adjacent
      * @param peerEpoch for a stand-down, the peer's epoch that the client had seen or, failing that, a newer one that
      *     this region saw at submission
+     * @param splitBrainRisk whether the group was flagged, so that both regions may have had the same role for it
      */
     public record Group(
             @Stored("name") String name,
@@ -39,7 +40,8 @@ public record JobDefinition(
             @Stored("planned") @Nullable PlannedCustody planned,
             @Stored("mayRunServers") boolean mayRunServers,
             @Stored("backupId") @Nullable String backupId,
-            @Stored("peerEpoch") @Nullable Long peerEpoch) {
+            @Stored("peerEpoch") @Nullable Long peerEpoch,
+            @Stored("splitBrainRisk") boolean splitBrainRisk) {
         public Group(
                 String name,
                 @Nullable Long epoch,
@@ -47,7 +49,7 @@ public record JobDefinition(
                 @Nullable PlannedCustody planned,
                 boolean mayRunServers,
                 @Nullable String backupId) {
-            this(name, epoch, requestRecordCount, planned, mayRunServers, backupId, null);
+            this(name, epoch, requestRecordCount, planned, mayRunServers, backupId, null, false);
         }
 
         public Group(String name, @Nullable Long epoch, long requestRecordCount) {
@@ -63,7 +65,8 @@ public record JobDefinition(
                     planned,
                     mayRunServers,
                     backupId,
-                    newPeerEpoch == null ? peerEpoch : newPeerEpoch);
+                    newPeerEpoch == null ? peerEpoch : newPeerEpoch,
+                    splitBrainRisk);
         }
     }
 }
