@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.group.state.CloneOrigin;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.backup.Divergence;
 import dev.custody.group.delta.StallDetector;
@@ -38,8 +39,9 @@ record GroupDescriber(
     /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
     private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
 
-    GroupReply.Status buildStatus(ChangeSize divergedSize) {
+    GroupReply.Status buildStatus(ChangeSize writtenSize) {
         GroupState state = context.getCommitted();
+        ChangeSize divergedSize = addUncopiedData(writtenSize);
         RegionCustody custody = state.getCustody();
         GroupSpec spec = findSpec();
         Retained fork = custody.current().isStandby() ? null : state.findLikelyFork();
@@ -100,6 +102,16 @@ record GroupDescriber(
                 remaining.hasNext(),
                 storedBytes,
                 context.getCommitted().getLogIndex());
+    }
+
+    /** The data that a restored group still reads from its backup is on its disks, and not in its layers. */
+    private ChangeSize addUncopiedData(ChangeSize size) {
+        GroupState state = context.getCommitted();
+        CloneOrigin origin = state.getOrigin();
+        return origin == null
+                ? size
+                : new ChangeSize(size.changedBytes() + origin.uncopiedBytes(), size.dataBytes() + origin.uncopiedBytes())
+                        .limitToDisks(state.getChain().getLayout());
     }
 
     private List<StoredBackup> listBackupsAfter(@Nullable String backupId) {

@@ -29,7 +29,7 @@ class CloneRetryTest {
 
     private Outcome createClone(int attemptNumber) {
         var request = new GroupRequest.CreateClone(
-                "restore", "ann", "origin", "origin.e1-0000002a", layout, false, attemptNumber, false);
+                "restore", "ann", "origin", "origin.e1-0000002a", layout, false, attemptNumber, false, 0);
         return pair.north.awaitReply(GROUP_NAME, request).result().outcome();
     }
 }

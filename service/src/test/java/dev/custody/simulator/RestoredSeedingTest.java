@@ -1,5 +1,7 @@
 package dev.custody.simulator;
 
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupMessage;
@@ -7,34 +9,67 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restored group has copied nothing from its backup yet. */
+/** The status of a restored group counts the data that it has yet to copy from its backup. */
 final class RestoredSeedingTest {
     private static final String CLONE_NAME = "restored";
+    private static final int DISK_MIB = 48;
 
-    private GroupReply.Status status;
+    /** The holes after the dense start make concurrent copies read the same data. */
+    private static final int[] WRITTEN_MIB_INDEXES = {0, 1, 2, 5, 9, 10, 20, 30, 31, 47};
+
+    private static final long DATA_BYTES = (long) WRITTEN_MIB_INDEXES.length << 20;
+
+    private final PairFixture pair = new PairFixture(1, DISK_MIB << 20, false);
+    private String backupId;
 
     @BeforeEach
-    void restoreWithoutCopying() {
-        var fixture = BackupFixture.createWithOneCopy(1, true);
-        fixture.north
-                .region()
-                .getNetwork()
-                .setDropFilter(message -> message instanceof GroupMessage.Call call
-                        && call.request() instanceof GroupRequest.ReadAllocated);
-        BackupFixture.completeJob(
-                fixture.north, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, CLONE_NAME, false));
-        status = fixture.north.awaitStatus(CLONE_NAME);
+    void createSparseBackup() {
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        var loser = new ModelDisk(pair.north, GROUP_NAME, null, new byte[DISK_MIB << 20]);
+        for (int mibIndex : WRITTEN_MIB_INDEXES) {
+            loser.writeDenseRange(mibIndex << 20, 1 << 20);
+        }
+        loser.close();
+        pair.link.healPartitions();
+        backupId = completeJob(pair.north, JobAction.RESYNC, JobTarget.NONE).backupId();
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 19, 32})
+    void countsDataOfBackupAsLeftToSeed(int copiedMib) {
+        restoreBelow(copiedMib);
+
+        GroupReply.Status status = pair.north.awaitStatus(CLONE_NAME);
+        assertThat(status.storedBytes()).isLessThan(DATA_BYTES);
+        // A range that has been copied beyond a pending one is counted twice.
+        assertThat(status.divergedDataBytes()).isBetween(DATA_BYTES, DATA_BYTES + (1 << 20));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restored group does not know the size of the data that it has yet to copy from its backup",
-            withExceptions = AssertionError.class)
-    void countsDataOfBackupAsLeftToSeed() {
-        assertThat(status.divergedDataBytes()).isGreaterThanOrEqualTo(BackupFixture.LOSER_BYTES);
+    void keepsCountAcrossRestart() {
+        restoreBelow(19);
+
+        pair.restartRegion(pair.north, _ -> {});
+
+        assertThat(pair.north.awaitStatus(CLONE_NAME).divergedDataBytes()).isEqualTo(DATA_BYTES);
+    }
+
+    private void restoreBelow(int endMib) {
+        pair.north
+                .region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof GroupMessage.Call call
+                        && call.request() instanceof GroupRequest.ReadAllocated read
+                        && read.offset() >= (long) endMib << 20);
+        completeJob(pair.north, JobAction.RESTORE_AS_GROUP, new JobTarget(backupId, CLONE_NAME, false));
+        pair.scheduler.runFor(Duration.ofSeconds(5));
     }
 }

@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class CloneBlocks {
     private static final int STEP_EXTENT_COUNT = 256;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    /** The end of a copy, and the origin's data that was read for it. */
+    record CopiedRange(long endAddress, List<Extent> dataExtents) {
+        long countDataBytesFrom(long startAddress) {
+            return Blocks.BLOCK_BYTES
+                    * dataExtents.stream()
+                            .mapToLong(extent -> Math.max(
+                                    0,
+                                    Math.min(extent.endAddress(), endAddress)
+                                            - Math.max(extent.startAddress(), startAddress)))
+                            .sum();
+        }
+    }
 
     private final PrimaryContext context;
     private final OtherGroups otherGroups;
@@ -93,9 +106,9 @@ public final class CloneBlocks {
 
     /**
      * Fills the gaps in about 1 MiB of the origin's data from {@code startAddress} on. Once that has committed, {@code
-     * onCopied} gets the address where it ended. If the group has ceased to be this clone, nothing is copied.
+     * onCopied} gets the range. If the group has ceased to be this clone, nothing is copied.
      */
-    void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, LongConsumer onCopied) {
+    void copyBlocks(CloneOrigin origin, int diskNumber, long startAddress, Consumer<CopiedRange> onCopied) {
         copyBlocks(origin, diskNumber, startAddress, startAddress, Blocks.END_ADDRESS, onCopied);
     }
 
@@ -106,7 +119,7 @@ public final class CloneBlocks {
             long startAddress,
             long minEndAddress,
             long maxEndAddress,
-            LongConsumer onCopied) {
+            Consumer<CopiedRange> onCopied) {
         var request = new GroupRequest.ReadAllocated(
                 origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress), /* isForStoredCopy= */ true);
         otherGroups.callUntilAnswered(
@@ -114,7 +127,7 @@ public final class CloneBlocks {
                 request,
                 reply -> context.runWhenAdmitted(() -> {
                     if (!isCurrent(origin)) {
-                        onCopied.accept(startAddress);
+                        onCopied.accept(new CopiedRange(startAddress, List.of()));
                         return;
                     }
                     long limit = reply.error() == null
@@ -173,7 +186,7 @@ public final class CloneBlocks {
         private final int diskNumber;
         private final BlockBatch blocks;
         private final long endAddress;
-        private final LongConsumer onCopied;
+        private final Consumer<CopiedRange> onCopied;
         private long address;
 
         Copy(
@@ -182,7 +195,7 @@ public final class CloneBlocks {
                 BlockBatch blocks,
                 long startAddress,
                 long endAddress,
-                LongConsumer onCopied) {
+                Consumer<CopiedRange> onCopied) {
             this.origin = origin;
             this.diskNumber = diskNumber;
             this.blocks = blocks;
@@ -205,7 +218,8 @@ public final class CloneBlocks {
                 context.getLog().runAfterCommit(() -> releaseClaim(copyClaims, range));
                 address = unclaimedEnd;
             }
-            context.getLog().runAfterCommit(() -> onCopied.accept(endAddress));
+            var copied = new CopiedRange(endAddress, blocks.listExtents());
+            context.getLog().runAfterCommit(() -> onCopied.accept(copied));
         }
 
         private @Nullable Extent findNextGap() {

@@ -61,28 +61,31 @@ public final class CloneCompletion {
         int copyCount = (int) Math.min(
                 isDense ? DENSE_COPY_COUNT : 1,
                 Math.ceilDiv(diskEndAddress - startAddress, DiskReader.EXPORT_BLOCK_COUNT));
-        SortedMap<Long, Long> endAddressByStart = new TreeMap<>();
+        SortedMap<Long, CloneBlocks.CopiedRange> rangesByStart = new TreeMap<>();
         for (int index = 0; index < copyCount; index++) {
             long copyStart = startAddress + (long) index * DiskReader.EXPORT_BLOCK_COUNT;
-            blocks.copyBlocks(origin, diskNumber, copyStart, endAddress -> {
-                endAddressByStart.put(copyStart, endAddress);
-                if (endAddressByStart.size() == copyCount) {
-                    long copiedAddress = findContiguousEnd(endAddressByStart);
-                    isDense = copiedAddress - startAddress == (long) copyCount * DiskReader.EXPORT_BLOCK_COUNT;
-                    finishStep(origin, new GroupCommand.RecordCopiedAddress(copiedAddress));
+            blocks.copyBlocks(origin, diskNumber, copyStart, range -> {
+                rangesByStart.put(copyStart, range);
+                if (rangesByStart.size() == copyCount) {
+                    GroupCommand.RecordCopiedAddress progress = joinContiguousRanges(rangesByStart);
+                    isDense = progress.address() - startAddress == (long) copyCount * DiskReader.EXPORT_BLOCK_COUNT;
+                    finishStep(origin, progress);
                 }
             });
         }
     }
 
-    private static long findContiguousEnd(SortedMap<Long, Long> endAddressByStart) {
-        long endAddress = endAddressByStart.firstKey();
-        for (Map.Entry<Long, Long> range : endAddressByStart.entrySet()) {
+    private static GroupCommand.RecordCopiedAddress joinContiguousRanges(
+            SortedMap<Long, CloneBlocks.CopiedRange> rangesByStart) {
+        long endAddress = rangesByStart.firstKey();
+        long dataBytes = 0;
+        for (Map.Entry<Long, CloneBlocks.CopiedRange> range : rangesByStart.entrySet()) {
             if (range.getKey() <= endAddress) {
-                endAddress = Math.max(endAddress, range.getValue());
+                dataBytes += range.getValue().countDataBytesFrom(endAddress);
+                endAddress = Math.max(endAddress, range.getValue().endAddress());
             }
         }
-        return endAddress;
+        return new GroupCommand.RecordCopiedAddress(endAddress, dataBytes);
     }
 
     private void finishStep(CloneOrigin origin, GroupCommand command) {

@@ -2,6 +2,8 @@ package dev.custody.group.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.storage.Layers;
+import dev.custody.mirror.ChangeSize;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.BackupLosses;
 import dev.custody.group.primary.ChangeRules;
@@ -197,7 +199,15 @@ public final class CloneSource {
                         ? Integer.MAX_VALUE
                         : requireNonNull(context.getCommitted().getRequests().findEntry(clone.requestId()))
                                 .attemptNumber(),
-                clone.force());
+                clone.force(),
+                dryRun || Names.isDrillName(clone.groupName()) ? 0 : countDataBytes(clone.backupId()));
+    }
+
+    private long countDataBytes(String backupId) {
+        StoredBackup backup = requireNonNull(context.getCommitted().findBackup(backupId));
+        return ChangeSize.countChanges(
+                        context.getLayers(), Layers.EMPTY, backup.layerId(), backup.layout(), context::reportCorruption)
+                .dataBytes();
     }
 
     private long getEpoch() {

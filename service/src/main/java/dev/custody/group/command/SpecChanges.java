@@ -82,7 +82,8 @@ public final class SpecChanges {
                     request.requestId(),
                     request.layout(),
                     state.getChain().getNewest().layerId(),
-                    0);
+                    0,
+                    request.dataBytes());
             if (entry.hasActed()) {
                 UnmanagedClientCheck.clearUnguardedWriters(context);
             }

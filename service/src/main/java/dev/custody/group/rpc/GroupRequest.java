@@ -132,7 +132,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Creates the group as a clone of a backup of {@code originGroup}. It acts once for each {@code requestId}, and decides again after a refusal only for a higher {@code attemptNumber}. */
+    /** Creates the group as a clone of a backup of {@code originGroup}. It acts once for each {@code requestId}, and decides again after a refusal only for a higher {@code attemptNumber}. {@code dataBytes} is an upper bound on what the clone has to copy. */
     @Wire(12)
     record CreateClone(
             @Wire(1) String requestId,
@@ -142,7 +142,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(5) Layout layout,
             @Wire(6) boolean dryRun,
             @Wire(7) int attemptNumber,
-            @Wire(10) boolean force)
+            @Wire(10) boolean force,
+            @Wire(11) long dataBytes)
             implements GroupRequest<GroupReply.Command> {}
 
     /** Tells the origin that the clone which {@code requestId} created no longer reads from it. */

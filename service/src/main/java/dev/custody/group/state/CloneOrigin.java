@@ -12,6 +12,7 @@ import dev.custody.model.Stored;
  * @param layout the backup's, whose disk numbers the clone keeps
  * @param baseLayerId the clone's empty layer; a block that has not been written since belongs to the origin
  * @param copiedAddress all the blocks below it have been copied
+ * @param uncopiedBytes an upper bound on the backup's data from {@code copiedAddress} on; 0 for a drill, and if the clone was created before 0.3.0
  */
 public record CloneOrigin(
         @Stored("groupName") String groupName,
@@ -19,9 +20,10 @@ public record CloneOrigin(
         @Stored("requestId") String requestId,
         @Stored("layout") Layout layout,
         @Stored("baseLayerId") long baseLayerId,
-        @Stored("copiedAddress") long copiedAddress) {
-    CloneOrigin withCopiedAddress(long address) {
-        return new CloneOrigin(groupName, backupId, requestId, layout, baseLayerId, address);
+        @Stored("copiedAddress") long copiedAddress,
+        @Stored("uncopiedBytes") long uncopiedBytes) {
+    CloneOrigin withCopiedAddress(long address, long copiedBytes) {
+        return new CloneOrigin(groupName, backupId, requestId, layout, baseLayerId, address, Math.max(0, uncopiedBytes - copiedBytes));
     }
 
     /** The size is 0 for a disk that was added to the clone. */

@@ -26,8 +26,8 @@ final class CloneState {
 
     void apply(GroupCommand.CloneCommand command) {
         switch (command) {
-            case GroupCommand.RecordCopiedAddress(long address) ->
-                origin = requireNonNull(origin).withCopiedAddress(address);
+            case GroupCommand.RecordCopiedAddress(long address, long dataBytes) ->
+                origin = requireNonNull(origin).withCopiedAddress(address, dataBytes);
             case GroupCommand.DetachOrigin _ -> detachOrigin();
             case GroupCommand.ForgetOrigin(String requestId) ->
                 formerOrigins.removeIf(former -> former.requestId().equals(requestId));

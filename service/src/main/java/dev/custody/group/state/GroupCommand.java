@@ -111,8 +111,9 @@ public sealed interface GroupCommand {
     @Stored("FillGap")
     record FillGap(@Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
+    /** {@code dataBytes} is the origin's data between the previous address and {@code address}. */
     @Stored("RecordCopiedAddress")
-    record RecordCopiedAddress(@Stored("address") long address) implements CloneCommand {}
+    record RecordCopiedAddress(@Stored("address") long address, @Stored("dataBytes") long dataBytes) implements CloneCommand {}
 
     @Stored("DetachOrigin")
     record DetachOrigin() implements CloneCommand {}
