@@ -168,6 +168,31 @@ class ServerStopTest {
     }
 
     @Test
+    void reportsServerThatTakeoverDuringRestoreLeavesStopped() {
+        String backupId = createBackupAndFailBack();
+        startServer();
+        host.ignoresStop = true;
+        String requestId = BackupFixture.startJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(pair.south
+                        .runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+
+        CommandResult result = BackupFixture.awaitResult(north, requestId);
+        assertThat(result.reason()).isEqualTo(RefusalReason.SPLIT_BRAIN_RISK);
+        assertThat(result.message()).contains("the managed servers in north have been stopped");
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(host.listAdoptedInstances()).isEmpty();
+
+        assertThat(north.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        pair.awaitStatus(north, status -> !status.runningServers().isEmpty());
+    }
+
+    @Test
     void abortedFailoverSignalsNoFurtherServerAndListsTheStoppingOne() {
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
         Map<String, String> hostsByRegion = Map.of("north", hostNode.getName());

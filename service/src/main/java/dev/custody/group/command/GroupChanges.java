@@ -310,10 +310,11 @@ public final class GroupChanges {
             boolean force,
             Supplier<@Nullable Refusal> check,
             boolean hasPeerAnswered) {
+        Supplier<@Nullable Refusal> checkAfterStop = () -> addStoppedServers(run, check.get());
         runWithStoppedServers(
                 run,
                 check,
-                unstoppedServers -> runWithoutUnmanagedClients(run, force, check, () -> {
+                unstoppedServers -> runWithoutUnmanagedClients(run, force, checkAfterStop, () -> {
                     if (!hasPeerAnswered || run.attempt().dryRun()) {
                         logRestore(run, backup, unstoppedServers);
                         return;
@@ -321,7 +322,7 @@ public final class GroupChanges {
                     runningFinalPeerCheckCount++;
                     mirror.awaitFreshReport(null, report -> {
                         runningFinalPeerCheckCount--;
-                        if (isAllowed(run, check) && isAllowed(run, () -> rules.checkRestoreAgainstPeer(report))) {
+                        if (isAllowed(run, checkAfterStop) && isAllowed(run, () -> addStoppedServers(run, rules.checkRestoreAgainstPeer(report)))) {
                             logRestore(run, backup, unstoppedServers);
                         }
                     });
@@ -372,7 +373,7 @@ public final class GroupChanges {
         }
     }
 
-    /** Checks before and after the servers stop. If the second check refuses, they start again. {@code change} receives the servers that could not be stopped. */
+    /** Checks before and after the servers stop. If the second check refuses, they start again, unless the peer holds newer custody. {@code change} receives the servers that could not be stopped. */
     private void runWithStoppedServers(AttemptRun run, Supplier<@Nullable Refusal> check, Consumer<StopResult> change) {
         if (!isAllowed(run, check)) {
             return;
@@ -382,10 +383,25 @@ public final class GroupChanges {
             return;
         }
         context.publish(() -> servers.stopServers(run, unstoppedServers -> {
-            if (isAllowed(run, check)) {
+            if (isAllowed(run, () -> addStoppedServers(run, check.get()))) {
                 change.accept(unstoppedServers);
             }
         }));
+    }
+
+    /** A side that the peer has superseded starts no server, so a refusal after the stop cannot undo it, and says so. */
+    private @Nullable Refusal addStoppedServers(AttemptRun run, @Nullable Refusal refusal) {
+        if (refusal == null
+                || run.attempt().dryRun()
+                || !servers.hasManagedServers()
+                || context.getProposed().getCustody().getPeerEpoch() <= getEpoch()) {
+            return refusal;
+        }
+        return context.getRules()
+                .refuse(
+                        refusal.reason(),
+                        "the managed servers in {local} have been stopped, and stay stopped while {peer} holds newer custody; "
+                                + refusal.message());
     }
 
     /**
