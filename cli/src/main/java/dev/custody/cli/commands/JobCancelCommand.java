@@ -25,7 +25,7 @@ final class JobCancelCommand extends ClusterCommand {
         JobView job = jobs.mergeParts();
         if (jobs.mayHaveSilentPart()) {
             reportIncomplete("nothing is cancelled in the region that did not answer");
-        } else if (job.finished()) {
+        } else if (job.finished() && !new JobReport(job).hasRetryableGroup()) {
             output.printWarning(
                     job.state() == JobState.RUNNING
                             ? "job %s has no group before its point of no return; its transfers continue"
@@ -33,7 +33,7 @@ final class JobCancelCommand extends ClusterCommand {
                             : "job %s has already finished; no group is queued or running".formatted(job.requestId()));
         } else if (changeOptions.dryRun) {
             output.printProgress(
-                    "dry run: the queued groups would be cancelled, and the running ones if still possible");
+                    "dry run: the queued and retryable groups would be cancelled, and the running ones if still possible");
         }
         if (changeOptions.dryRun) {
             new JobReport(job).printResult(output);

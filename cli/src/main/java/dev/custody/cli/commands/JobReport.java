@@ -143,14 +143,17 @@ record JobReport(JobView job) {
         return table.formatFirstRows();
     }
 
+    boolean hasRetryableGroup() {
+        return job.results().stream()
+                .anyMatch(result -> result.outcome() == Outcome.INTERRUPTED
+                        || (result.reason() != null && result.reason().isRetryable()));
+    }
+
     private String formatNextStep() {
         if (!job.finished()) {
             return "The job continues. To follow it: custody job watch " + job.requestId();
         }
-        boolean retryable = job.results().stream()
-                .anyMatch(result -> result.outcome() == Outcome.INTERRUPTED
-                        || (result.reason() != null && result.reason().isRetryable()));
-        if (retryable && !job.dryRun()) {
+        if (hasRetryableGroup() && !job.dryRun()) {
             return "To retry, repeat the command with --request-id " + job.requestId();
         }
         return job.results().stream().anyMatch(result -> result.outcome() == Outcome.CANCELLED)

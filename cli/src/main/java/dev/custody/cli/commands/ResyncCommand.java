@@ -56,8 +56,18 @@ final class ResyncCommand extends JobSubmitCommand {
                 region,
                 changeOptions.needsPreview(output)
                         ? previewAndConfirm(cluster, losingRegion, order)
-                        : order.withPeerEpochs(readEpochs(cluster.getPeerOf(losingRegion), order.groups())),
+                        : addSurvivorEpochs(cluster, losingRegion, order),
                 resyncOptions.createFollowUp(cluster, output));
+    }
+
+    /** Skips the preview, which asks both regions, unless it may have to name a deleted survivor. */
+    private JobRunner.Order addSurvivorEpochs(ClusterClient cluster, String regionName, JobRunner.Order order) {
+        Map<String, GroupView.Status> statuses = readStatuses(cluster.getPeerOf(regionName), order.groups());
+        if (statuses.values().stream().anyMatch(status -> Boolean.TRUE.equals(status.deleted()))) {
+            return previewAndConfirm(cluster, regionName, order);
+        }
+        return order.withPeerEpochs(statuses.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().epoch())));
     }
 
     /** The job's results say what a silent region has prevented. */
@@ -67,7 +77,7 @@ final class ResyncCommand extends JobSubmitCommand {
     }
 
     /** Omits the groups that the region does not answer for. */
-    private static Map<String, Long> readEpochs(ApiClient region, GroupSelection selection) {
+    private static Map<String, GroupView.Status> readStatuses(ApiClient region, GroupSelection selection) {
         try {
             return region
                     .queryGroups(
@@ -79,7 +89,7 @@ final class ResyncCommand extends JobSubmitCommand {
                     .filter(view -> view.status() != null)
                     .collect(Collectors.toMap(
                             GroupView::name,
-                            view -> requireNonNull(view.status()).epoch()));
+                            view -> requireNonNull(view.status())));
         } catch (ApiException exception) {
             if (!exception.isUnavailable()) {
                 throw exception;

@@ -63,6 +63,12 @@ public final class PlanWriter {
         cells.put("fork_time", formatTime(group.findForkTimeMillis()));
         cells.put("fork_snapshot", Objects.toString(group.findForkSnapshot(), ""));
         group.regions().keySet().forEach(region -> addCost(cells, group, region));
+        cells.put(
+                "deleted_in",
+                group.regions().entrySet().stream()
+                        .filter(side -> Boolean.TRUE.equals(side.getValue().deleted()))
+                        .map(side -> NameCells.formatName(side.getKey()))
+                        .collect(joining(" ")));
         cells.put(KEY, new RowKey(planId, group.name(), group.describeCustody()).formatText());
         return cells;
     }

@@ -96,6 +96,18 @@ class JobWatchAndCancelTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"--yes", "--dry-run"})
+    void doesNotCallJobWithRetryableGroupFinished(String option) {
+        cluster.north.setHandler(JOB_PATH, _ -> describeJob(Outcome.INTERRUPTED));
+        cluster.north.setHandler(CANCEL_PATH, _ -> describeJob(Outcome.CANCELLED));
+
+        FakeCluster.Result result = cluster.runCommand("job cancel", REQUEST_ID, option);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
+        assertThat(result.stderr()).doesNotContain("has already finished");
+    }
+
+    @ParameterizedTest
     @CsvSource({"--yes, 1", "--dry-run, 0"})
     void fencesSubmissionsThatNoRegionHasStored(String option, int expectedCancelCount) {
         FakeCluster.Result result = cluster.runCommand("job cancel", REQUEST_ID, option);

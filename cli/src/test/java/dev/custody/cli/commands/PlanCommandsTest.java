@@ -10,6 +10,8 @@ import static dev.custody.model.Protection.PROTECTED;
 import static dev.custody.model.Protection.SPLIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.api.model.AttachmentList;
+import dev.custody.api.model.GroupDetail;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupView;
@@ -177,7 +179,7 @@ final class PlanCommandsTest {
     }
 
     @Test
-    void namesGroupsWhoseSurvivorIsDeletedInPlanAndBeforeApplying() {
+    void namesGroupsWhoseSurvivorIsDeletedInPlanAndBeforeApplying() throws IOException {
         cluster.setGroups(
                 List.of(createSplit("gone", 1), createSplit("kept", 1)),
                 List.of(createView("gone", ACTIVE, 2, SPLIT, 1.0, 4096, true), createSplit("kept", 2)));
@@ -191,6 +193,17 @@ final class PlanCommandsTest {
                 .contains(expectedWarning, "active, epoch 2, deleted");
         assertThat(cluster.runCommand("resync --split --stand-down south").stderr())
                 .doesNotContain("has no disks");
+        assertThat(cluster.runCommand("resync --split --stand-down north --yes --json")
+                        .stderr())
+                .contains(expectedWarning);
+        var deletedView = createView("gone", ACTIVE, 2, SPLIT, 1.0, 4096, true);
+        cluster.south.setHandler("/v1/groups/gone", _ -> new GroupDetail("south", deletedView, null, List.of(), Map.of()));
+        cluster.north.setHandler("/v1/groups/gone", _ -> new ApiError(ApiError.Code.UNKNOWN_GROUP, "no group"));
+        cluster.south.setHandler("/v1/attachments", _ -> new AttachmentList("south", List.of(), List.of()));
+        assertThat(cluster.runCommand("group show gone").stdout()).contains("active, deleted");
+        assertThat(Files.readAllLines(file))
+                .extracting(line -> List.of(line.split(",")).reversed().get(1))
+                .containsExactly("deleted_in", "south", "");
     }
 
     @Test
