@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.control.jobs.DryRunSpace;
 import dev.custody.control.jobs.GroupProgress;
 import dev.custody.control.jobs.Job;
 import dev.custody.group.rpc.GroupReply;
@@ -43,11 +44,12 @@ final class JobDryRun {
                         groupIndex, requireNonNull(statuses.get(groupIndex)).term(), true),
                 EVALUATION_TIMEOUT);
         List<GroupProgress> groups = new ArrayList<>(job.groups());
+        var space = new DryRunSpace();
         for (int groupIndex : groupIndexes) {
             GroupReply.Command reply = replies.get(groupIndex);
             groups.set(
                     groupIndex,
-                    new GroupProgress(job.attempt(), 0, 0, false, reply == null ? NO_ANSWER : reply.result()));
+                    new GroupProgress(job.attempt(), 0, 0, false, reply == null ? NO_ANSWER : space.judgeRow(reply)));
         }
         return job.withGroups(groups);
     }

@@ -79,7 +79,9 @@ final class JobViews {
         List<String> groupNames =
                 definition.groups().stream().map(JobDefinition.Group::name).toList();
         return definition.groups().stream().anyMatch(JobDefinition.Group::splitBrainRisk)
-                || !parameters.selectionDigest().equals(JobRequests.digestGroups(GroupSelection.selectNames(groupNames)));
+                || !parameters
+                        .selectionDigest()
+                        .equals(JobRequests.digestGroups(GroupSelection.selectNames(groupNames)));
     }
 
     static <T> Map<String, T> mapByGroupName(Job job, Map<Integer, T> valuesByGroupIndex) {

@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import dev.custody.group.state.CloneOrigin;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.backup.Divergence;
 import dev.custody.group.delta.StallDetector;
@@ -11,6 +10,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
@@ -110,7 +110,8 @@ record GroupDescriber(
         CloneOrigin origin = state.getOrigin();
         return origin == null
                 ? size
-                : new ChangeSize(size.changedBytes() + origin.uncopiedBytes(), size.dataBytes() + origin.uncopiedBytes())
+                : new ChangeSize(
+                                size.changedBytes() + origin.uncopiedBytes(), size.dataBytes() + origin.uncopiedBytes())
                         .limitToDisks(state.getChain().getLayout());
     }
 

@@ -56,6 +56,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile long divergedBytes;
         volatile long remainingBytes;
         volatile long nextDeltaBytes;
+        volatile GroupReply.SpaceDemand copyDemand;
         volatile boolean available = true;
         volatile List<Backup> backups = List.of();
         volatile List<GroupReply.HistoryEvent> history = List.of();
@@ -151,6 +152,9 @@ final class FakeRegion implements Region, GroupClient {
                         .isTrue();
                 yield createReply(group.split ? null : RefusalReason.NO_NEWER_CUSTODY);
             }
+            case GroupRequest.Change change
+            when change.attempt().dryRun() && group.copyDemand != null ->
+                new GroupReply.Command(new CommandResult(Outcome.DONE, null, "", 1, null, null), group.copyDemand);
             case GroupRequest.GetResyncProgress _ ->
                 new GroupReply.ResyncProgress(true, false, 1, 0, RateHistory.EMPTY, 0, 1, group.reprotection);
             case GroupRequest.PrioritizeResync priority -> {

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobRoutesTest {
     private static final String RESYNC = "{'request_id': 'r1', 'action': 'resync', 'groups': %s}";
@@ -62,7 +61,6 @@ class JobRoutesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a job does not record that a named group was split", withExceptions = AssertionError.class)
     void needsPartInPeerForNamedGroupThatIsSplit() {
         String request = "{'request_id': 'r1', 'action': 'resume_mirror', 'groups': {'names': ['a']}}";
 
@@ -199,6 +197,21 @@ class JobRoutesTest {
                 .extracting(JobView.Result::outcome, JobView.Result::reason)
                 .containsExactly(tuple(Outcome.DONE, null), tuple(Outcome.REFUSED, RefusalReason.NO_NEWER_CUSTODY));
         assertThat(api.get("/v1/jobs", JobList.class).jobs()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"south-1, 40, DONE", "south-1, 41, FAILED", "south-2, 41, DONE"})
+    void dryRunAddsUpSpaceThatGroupsNeedOnOneNode(String nodeName, long requiredBytes, Outcome expectedOutcome) {
+        var shortage = new CommandResult(Outcome.FAILED, null, "no space", 1, null, null);
+        api.region.getGroup("a").copyDemand = new GroupReply.SpaceDemand(60, 100, List.of("south-1"), shortage);
+        api.region.getGroup("b").copyDemand =
+                new GroupReply.SpaceDemand(requiredBytes, 100, List.of(nodeName), shortage);
+        // The sum does not depend on the action, and this one needs no backups.
+        String request = "{'request_id': 'r1', 'action': 'keep_branch', 'groups': {'all': true}, 'dry_run': true}";
+
+        assertThat(api.post("/v1/jobs", request, JobView.class).results())
+                .extracting(JobView.Result::outcome)
+                .containsExactly(Outcome.DONE, expectedOutcome);
     }
 
     @Test

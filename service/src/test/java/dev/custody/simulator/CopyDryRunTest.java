@@ -4,6 +4,8 @@ import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.jobs.DryRunSpace;
+import dev.custody.group.delta.TransferOptions;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
@@ -11,13 +13,13 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The dry run of a copy from north predicts what south's space and limits allow. */
 final class CopyDryRunTest {
@@ -65,7 +67,6 @@ final class CopyDryRunTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a dry run judges each backup of its job alone", withExceptions = AssertionError.class)
     void predictsThatTwoBackupsDoNotFitTogether() {
         JobTarget firstBackup = backup;
         pair.runJob(pair.south, JobAction.FAILOVER);
@@ -73,23 +74,53 @@ final class CopyDryRunTest {
         createBackup();
         setFreeSpace(2 * BACKUP_MIB - 2);
 
+        var space = new DryRunSpace();
         List<Outcome> predictions = List.of(
-                runDryRun("dry-run", firstBackup).outcome(),
-                runDryRun(Names.formatRowRequestId("dry-run", 1), backup).outcome());
+                space.judgeRow(runDryRun("dry-run", firstBackup)).outcome(),
+                space.judgeRow(runDryRun(Names.formatRowRequestId("dry-run", 1), backup))
+                        .outcome());
 
         assertThat(predictions)
                 .containsExactly(runCopy(firstBackup).outcome(), runCopy(backup).outcome());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a dry run counts only the data, and not the space that storing it takes for a while",
-            withExceptions = AssertionError.class)
     void predictsResultOfCopyThatNearlyFits() {
         setFreeSpace(BACKUP_MIB + 3);
 
-        assertThat(runDryRun("dry-run", backup).outcome())
+        assertThat(runDryRun("dry-run", backup).result().outcome())
                 .isEqualTo(runCopy(backup).outcome());
+    }
+
+    /** The simulator's usual chunks of two blocks take half as much again as their data, so this uses a node's sizes. */
+    @Test
+    void completesCopyInLeastSpaceThatDryRunAccepts() {
+        pair.restartRegion(pair.north, node -> node.setTransferOptions(TransferOptions.DEFAULT));
+        pair.restartRegion(
+                pair.south,
+                node -> node.setStorageOptions(
+                        StorageOptions.createForVolume(BACKUP_MIB << 20, 1 << 30, Duration.ofHours(1))));
+        pair.awaitMirrored(pair.south, GROUP_NAME);
+        int freeMib = BACKUP_MIB;
+        do {
+            setFreeSpace(++freeMib);
+            assertThat(freeMib).isLessThan(BACKUP_MIB * 3 / 2);
+        } while (runDryRun("dry-run", backup).result().outcome() != Outcome.DONE);
+
+        assertThat(runCopy(backup).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, DONE", "15, FAILED"})
+    void outlastsOnlyShortLackOfSpace(int shortageSeconds, Outcome expectedOutcome) {
+        String requestId = BackupFixture.startJob(pair.north, JobAction.COPY_BACKUP, backup);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        setFreeSpace(0);
+        pair.scheduler.runFor(Duration.ofSeconds(shortageSeconds - 1));
+        setFreeSpace(2 * BACKUP_MIB);
+
+        assertThat(BackupFixture.awaitResult(pair.north, requestId).outcome()).isEqualTo(expectedOutcome);
     }
 
     private void setFreeSpace(int freeMib) {
@@ -99,13 +130,11 @@ final class CopyDryRunTest {
         pair.scheduler.runFor(Duration.ofSeconds(1));
     }
 
-    private CommandResult runDryRun(String requestId, JobTarget target) {
+    private GroupReply.Command runDryRun(String requestId, JobTarget target) {
         GroupReply.Status status = pair.north.awaitStatus(GROUP_NAME);
         var attempt = new GroupRequest.Attempt(
                 requestId, 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
-        return pair.north
-                .awaitReply(GROUP_NAME, new GroupRequest.Change(attempt, JobAction.COPY_BACKUP, target))
-                .result();
+        return pair.north.awaitReply(GROUP_NAME, new GroupRequest.Change(attempt, JobAction.COPY_BACKUP, target));
     }
 
     private CommandResult runCopy(JobTarget target) {
@@ -113,7 +142,7 @@ final class CopyDryRunTest {
     }
 
     private void checkPrediction(Outcome expectedOutcome) {
-        CommandResult prediction = runDryRun("dry-run", backup);
+        CommandResult prediction = runDryRun("dry-run", backup).result();
 
         CommandResult result = runCopy(backup);
         assertThat(result.outcome()).as("%s", result).isEqualTo(expectedOutcome);

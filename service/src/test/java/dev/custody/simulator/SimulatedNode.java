@@ -49,7 +49,7 @@ final class SimulatedNode {
     private long fullUntilMillis = Long.MIN_VALUE;
     private boolean assumesSaturatedLink;
     private TransferOptions transferOptions = TransferOptions.SMALL;
-    private long maxStateBytes = StorageOptions.SMALL.maxStateBytes();
+    private StorageOptions storageOptions = StorageOptions.SMALL;
 
     SimulatedNode(String name, SimulatedRegion region, Scheduler scheduler) {
         this.name = name;
@@ -86,7 +86,7 @@ final class SimulatedNode {
         TransferOptions options =
                 transferOptions.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
         var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options);
-        ShardStore store = DiskShardStore.open(loop, volume, StorageOptions.SMALL.withMaxStateBytes(maxStateBytes));
+        ShardStore store = DiskShardStore.open(loop, volume, storageOptions);
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
         loop.execute(shard::start);
         replicaManager = shard.getReplicaManager();
@@ -138,7 +138,12 @@ final class SimulatedNode {
 
     /** Takes effect at the next start. */
     void setMaxStateBytes(long byteCount) {
-        maxStateBytes = byteCount;
+        storageOptions = storageOptions.withMaxStateBytes(byteCount);
+    }
+
+    /** Takes effect at the next start. */
+    void setStorageOptions(StorageOptions options) {
+        storageOptions = options;
     }
 
     /** Takes effect at the next start. Otherwise half of the processes assume it. */

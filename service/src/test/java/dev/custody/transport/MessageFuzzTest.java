@@ -142,7 +142,8 @@ final class MessageFuzzTest {
                         new GroupMessage.Call(
                                 id,
                                 1,
-                                new GroupRequest.CreateClone("r", "o", "g", "b", Layout.create(spec), false, 1, true, 4096)),
+                                new GroupRequest.CreateClone(
+                                        "r", "o", "g", "b", Layout.create(spec), false, 1, true, 4096)),
                         new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.ListBackupChanges(new Attachment(0, 512, 0, "b"), 0)),

@@ -127,7 +127,11 @@ final class GroupShowCommand extends ClusterCommand {
     private static String formatRegions(Map<String, GroupDetail> details) {
         Table table = new Table();
         addRow(table, "Region", details, GroupDetail::region);
-        addStatusRow(table, "State", details, status -> formatEnum(status.state()) + (Boolean.TRUE.equals(status.deleted()) ? ", deleted" : ""));
+        addStatusRow(
+                table,
+                "State",
+                details,
+                status -> formatEnum(status.state()) + (Boolean.TRUE.equals(status.deleted()) ? ", deleted" : ""));
         addStatusRow(table, "Epoch", details, GroupView.Status::epoch);
         addStatusRow(table, "Split-brain risk", details, status -> status.splitBrainRisk() ? "yes" : "no");
         addStatusRow(

@@ -67,7 +67,8 @@ final class ResyncCommand extends JobSubmitCommand {
             return previewAndConfirm(cluster, regionName, order);
         }
         return order.withPeerEpochs(statuses.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().epoch())));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().epoch())));
     }
 
     /** The job's results say what a silent region has prevented. */
@@ -87,9 +88,7 @@ final class ResyncCommand extends JobSubmitCommand {
                     .groups()
                     .stream()
                     .filter(view -> view.status() != null)
-                    .collect(Collectors.toMap(
-                            GroupView::name,
-                            view -> requireNonNull(view.status())));
+                    .collect(Collectors.toMap(GroupView::name, view -> requireNonNull(view.status())));
         } catch (ApiException exception) {
             if (!exception.isUnavailable()) {
                 throw exception;

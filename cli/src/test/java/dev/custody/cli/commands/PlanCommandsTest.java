@@ -10,10 +10,10 @@ import static dev.custody.model.Protection.PROTECTED;
 import static dev.custody.model.Protection.SPLIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.api.model.AttachmentList;
-import dev.custody.api.model.GroupDetail;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.AttachmentList;
+import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
@@ -197,7 +197,8 @@ final class PlanCommandsTest {
                         .stderr())
                 .contains(expectedWarning);
         var deletedView = createView("gone", ACTIVE, 2, SPLIT, 1.0, 4096, true);
-        cluster.south.setHandler("/v1/groups/gone", _ -> new GroupDetail("south", deletedView, null, List.of(), Map.of()));
+        cluster.south.setHandler(
+                "/v1/groups/gone", _ -> new GroupDetail("south", deletedView, null, List.of(), Map.of()));
         cluster.north.setHandler("/v1/groups/gone", _ -> new ApiError(ApiError.Code.UNKNOWN_GROUP, "no group"));
         cluster.south.setHandler("/v1/attachments", _ -> new AttachmentList("south", List.of(), List.of()));
         assertThat(cluster.runCommand("group show gone").stdout()).contains("active, deleted");

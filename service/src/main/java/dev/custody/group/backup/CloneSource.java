@@ -2,8 +2,6 @@ package dev.custody.group.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.custody.storage.Layers;
-import dev.custody.mirror.ChangeSize;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.BackupLosses;
 import dev.custody.group.primary.ChangeRules;
@@ -16,6 +14,7 @@ import dev.custody.group.state.BackupTable;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
@@ -24,6 +23,7 @@ import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.ServerSpec;
 import dev.custody.replication.Catalog;
+import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

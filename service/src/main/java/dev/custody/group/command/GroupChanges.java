@@ -322,7 +322,9 @@ public final class GroupChanges {
                     runningFinalPeerCheckCount++;
                     mirror.awaitFreshReport(null, report -> {
                         runningFinalPeerCheckCount--;
-                        if (isAllowed(run, checkAfterStop) && isAllowed(run, () -> addStoppedServers(run, rules.checkRestoreAgainstPeer(report)))) {
+                        if (isAllowed(run, checkAfterStop)
+                                && isAllowed(
+                                        run, () -> addStoppedServers(run, rules.checkRestoreAgainstPeer(report)))) {
                             logRestore(run, backup, unstoppedServers);
                         }
                     });

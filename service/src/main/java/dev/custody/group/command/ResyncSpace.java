@@ -1,5 +1,8 @@
 package dev.custody.group.command;
 
+import static dev.custody.group.primary.SpaceOverhead.addOverhead;
+import static dev.custody.group.primary.SpaceOverhead.removeOverhead;
+
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.SpaceReservations;
@@ -9,14 +12,6 @@ import java.util.function.LongConsumer;
 
 /** Finds the space for the survivor's delta of a group's resync, and keeps the part that is not staged yet reserved. */
 final class ResyncSpace {
-    /** The indexes of scattered blocks take up to this fraction of their size. */
-    private static final int INDEX_SPACE_DIVISOR = 128;
-
-    /** The log and the rewrites of a delta briefly take more than its blocks, which matters on a small volume. */
-    private static final int REWRITE_SPACE_DIVISOR = 8;
-
-    private static final long MAX_REWRITE_BYTES = 128 << 20;
-
     private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
 
     private final PrimaryContext context;
@@ -73,20 +68,6 @@ final class ResyncSpace {
             hasReservation = false;
             reservations.reserveSpace(context.getGroupId(), context.listInSyncMembers(), 0);
         }
-    }
-
-    private static long addOverhead(long dataBytes) {
-        return dataBytes
-                + dataBytes / INDEX_SPACE_DIVISOR
-                + Math.min(dataBytes / REWRITE_SPACE_DIVISOR, MAX_REWRITE_BYTES);
-    }
-
-    /** The inverse of {@link #addOverhead}, up to rounding. */
-    private static long removeOverhead(long byteCount) {
-        double indexedRatio = 1 + 1.0 / INDEX_SPACE_DIVISOR;
-        return (long) Math.max(
-                byteCount / (indexedRatio + 1.0 / REWRITE_SPACE_DIVISOR),
-                (byteCount - MAX_REWRITE_BYTES) / indexedRatio);
     }
 
     private static long countRemainingBytes(GroupState state) {

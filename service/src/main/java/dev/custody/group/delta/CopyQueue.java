@@ -10,7 +10,9 @@ import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.SpaceOverhead;
 import dev.custody.group.primary.StateLimits;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.state.BackupCopies;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -30,12 +32,14 @@ import dev.custody.mirror.link.Precedence;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.LostRange;
+import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,11 @@ import org.jspecify.annotations.Nullable;
  * answers travel in the custody reports, so a new primary in either region continues from its log.
  */
 public final class CopyQueue {
+    /** The peer's log and rewrites of a copy's chunks take space until its next checkpoints. */
+    private static final long SHORTAGE_TIMEOUT_MILLIS = 5_000;
+
+    private record Shortage(UUID copyId, long startMillis) {}
+
     private final PrimaryContext context;
     private final PeerChannel channel;
     private final BranchBudget budget;
@@ -58,6 +67,11 @@ public final class CopyQueue {
     private long holdLogIndex;
 
     private int pendingDryRunCount;
+
+    /** The peer's first report of no space for an operator's copy since {@link #stagedAddress} last changed. */
+    private @Nullable Shortage shortage;
+
+    private long stagedAddress;
 
     public CopyQueue(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, BranchBudget budget) {
         this.context = context;
@@ -112,7 +126,9 @@ public final class CopyQueue {
     public @Nullable CopyCapacity findRequestedCapacity(@Nullable PeerReport peerReport) {
         return peerReport != null && peerReport.branch().asksForCopyCapacity()
                 ? new CopyCapacity(
-                        context.getLog().getAvailableBytes(), new StateLimits(context).computeMaxIncomingSpecBytes())
+                        context.getLog().getAvailableBytes(),
+                        new StateLimits(context).computeMaxIncomingSpecBytes(),
+                        context.listInSyncMembers().stream().map(NodeId::name).toList())
                 : null;
     }
 
@@ -124,68 +140,77 @@ public final class CopyQueue {
                     .formatted(backupId, context.getRegions().peerRegion());
             BackupCopies.SealedHistory history =
                     context.getProposed().getCopies().findHistory(backupId);
-            run.finish(
-                    run.attempt().dryRun()
-                            ? predictResult(backupId, peerReport, CommandResults.createDone(message, epoch))
-                            : CommandResults.createRunning(message, epoch),
-                    entry -> new GroupCommand.BeginOutgoingCopy(
-                            entry, createCopy(entry.requestId(), backupId, history, restoreRequestId)));
+            if (run.attempt().dryRun()) {
+                GroupReply.Command reply =
+                        predictReply(backupId, peerReport, CommandResults.createDone(message, epoch));
+                context.publish(() -> run.respond().accept(reply));
+            } else {
+                run.finish(
+                        CommandResults.createRunning(message, epoch),
+                        entry -> new GroupCommand.BeginOutgoingCopy(
+                                entry, createCopy(entry.requestId(), backupId, history, restoreRequestId)));
+            }
         }
     }
 
     /** A copy that the peer stores already is kept, with or without lost blocks. */
-    private CommandResult predictResult(String backupId, @Nullable PeerReport peerReport, CommandResult success) {
-        boolean isIntactInPeer =
-                peerReport != null && peerReport.keptBackupIds().contains(backupId);
-        boolean isDamagedInPeer = context.getPeerBackupUsage().damagedIds().contains(backupId);
-        CopyProgress.State refusal =
-                peerReport == null || isIntactInPeer || isDamagedInPeer ? null : predictRefusal(backupId, peerReport);
-        if (refusal != null) {
-            return describeRefusal(backupId, refusal);
+    private GroupReply.Command predictReply(String backupId, @Nullable PeerReport peerReport, CommandResult success) {
+        if (peerReport != null && peerReport.keptBackupIds().contains(backupId)) {
+            return new GroupReply.Command(success);
         }
+        boolean isDamagedInPeer = context.getPeerBackupUsage().damagedIds().contains(backupId);
         boolean hasLostBlocks = isDamagedInPeer
                 || !requireNonNull(context.getProposed().findBackup(backupId))
                         .label()
                         .lostRanges()
                         .isEmpty();
-        if (isIntactInPeer || !hasLostBlocks) {
-            return success;
-        }
         String message = "the copy of backup %1$s in %2$s would have lost blocks. Next: custody backup verify %1$s"
                 .formatted(backupId, context.getRegions().peerRegion());
-        return new CommandResult(Outcome.FAILED, RefusalReason.BLOCKS_LOST, message, success.epoch(), null, null);
+        CommandResult result = hasLostBlocks
+                ? new CommandResult(Outcome.FAILED, RefusalReason.BLOCKS_LOST, message, success.epoch(), null, null)
+                : success;
+        return peerReport == null || isDamagedInPeer
+                ? new GroupReply.Command(result)
+                : checkCapacity(backupId, peerReport, result);
     }
 
     /** The peer checks its limits only before a copy begins, and has already stored a part of one that has begun. */
-    private CopyProgress.@Nullable State predictRefusal(String backupId, PeerReport peerReport) {
+    private GroupReply.Command checkCapacity(String backupId, PeerReport peerReport, CommandResult result) {
         GroupState state = context.getCommitted();
         StoredBackup backup = state.findBackup(backupId);
         CopyCapacity capacity = peerReport.branch().copyCapacity();
         if (backup == null || capacity == null) {
-            return null;
+            return new GroupReply.Command(result);
         }
         if (capacity.availableBytes() <= 0) {
-            return CopyProgress.State.NO_SPACE;
+            return new GroupReply.Command(describeRefusal(backupId, CopyProgress.State.NO_SPACE));
         }
         CopyProgress progress = peerReport.branch().progress();
         if (progress != null
                 && progress.state() == CopyProgress.State.STAGING
                 && state.getCopies().listOutgoing(backupId).stream()
                         .anyMatch(copy -> copy.copyId().equals(progress.copyId()))) {
-            return null;
+            return new GroupReply.Command(result);
         }
         if (StateSize.measureSpec(backup.layout().spec()) > capacity.maxSpecBytes()) {
-            return CopyProgress.State.LIMIT_EXCEEDED;
+            return new GroupReply.Command(describeRefusal(backupId, CopyProgress.State.LIMIT_EXCEEDED));
         }
         long baseLayerId =
                 chooseBase(state, state.getCopies().findHistory(backupId)).layerId();
-        ChangeSize size = ChangeSize.estimateChanges(context.getLayers(), baseLayerId, backup.layerId());
-        if (size.dataBytes() > capacity.availableBytes()) {
-            // The estimate includes data that was overwritten or trimmed later.
-            size = ChangeSize.countChanges(
-                    context.getLayers(), baseLayerId, backup.layerId(), backup.layout(), context::reportCorruption);
-        }
-        return size.dataBytes() > capacity.availableBytes() ? CopyProgress.State.NO_SPACE : null;
+        long requiredBytes = SpaceOverhead.addOverhead(ChangeSize.countChanges(
+                        context.getLayers(), baseLayerId, backup.layerId(), backup.layout(), context::reportCorruption)
+                .dataBytes());
+        String message =
+                "%s may have no space for backup %s, which needs up to %d bytes. It has %d available, before the job's other copies. Next: free space there"
+                        .formatted(
+                                context.getRegions().peerRegion(), backupId, requiredBytes, capacity.availableBytes());
+        var shortageResult = new CommandResult(Outcome.FAILED, null, message, result.epoch(), null, null);
+        return requiredBytes > capacity.availableBytes()
+                ? new GroupReply.Command(shortageResult)
+                : new GroupReply.Command(
+                        result,
+                        new GroupReply.SpaceDemand(
+                                requiredBytes, capacity.availableBytes(), capacity.nodeNames(), shortageResult));
     }
 
     /** Ends the copies of a backup that is about to be deleted. */
@@ -243,7 +268,7 @@ public final class CopyQueue {
             case AWAITING_BRANCH -> sendBranchDelta(copy, report, peerNode);
             case COMPLETE, DELETED -> completeCopy(copy, progress);
             case UNUSABLE_BASE -> changeBase(copy);
-            case NO_SPACE, LIMIT_EXCEEDED -> handleRefusal(copy, progress.state());
+            case NO_SPACE, LIMIT_EXCEEDED -> handleRefusal(copy, progress.state(), nowMillis);
             case AWAITING_COMPARISON -> slot.closeTransfer();
         }
         DeltaTransfer transfer = slot.findTransfer();
@@ -284,6 +309,10 @@ public final class CopyQueue {
 
     private void sendBackup(BackupCopies.Outgoing copy, long startAddress, String peerNode) {
         isAutomaticCopyRefused &= !copy.isAutomatic();
+        if (startAddress != stagedAddress) {
+            stagedAddress = startAddress;
+            shortage = null;
+        }
         var plan = new DeltaTransfer.Plan(
                 context.getGroupId(),
                 Delta.identifyBackupCopy(copy.baseSnapshotId(), copy.copyId()),
@@ -351,14 +380,23 @@ public final class CopyQueue {
         context.propose(new GroupCommand.RebaseOutgoingCopy(replacement));
     }
 
-    private void handleRefusal(BackupCopies.Outgoing copy, CopyProgress.State state) {
+    private void handleRefusal(BackupCopies.Outgoing copy, CopyProgress.State state, long nowMillis) {
         if (copy.isAutomatic()) {
             isAutomaticCopyRefused = true;
+            slot.closeTransfer();
+        } else if (state == CopyProgress.State.NO_SPACE && !hasShortageTimedOut(copy, nowMillis)) {
             slot.closeTransfer();
         } else {
             CommandResult result = describeRefusal(copy.backupId(), state);
             finishCopy(copy, result.outcome(), result.reason(), result.message());
         }
+    }
+
+    private boolean hasShortageTimedOut(BackupCopies.Outgoing copy, long nowMillis) {
+        if (shortage == null || !shortage.copyId().equals(copy.copyId())) {
+            shortage = new Shortage(copy.copyId(), nowMillis);
+        }
+        return nowMillis - shortage.startMillis() >= SHORTAGE_TIMEOUT_MILLIS;
     }
 
     /** {@code state} is {@code NO_SPACE} or {@code LIMIT_EXCEEDED}. */

@@ -197,8 +197,26 @@ public sealed interface GroupReply {
         }
     }
 
+    /** {@code demand} is null except in the dry run of a copy that fits by itself. */
     @Wire(8)
-    record Command(@Wire(1) CommandResult result) implements GroupReply {}
+    record Command(
+            @Wire(1) CommandResult result,
+            @Wire(2) @Nullable SpaceDemand demand) implements GroupReply {
+        public Command(CommandResult result) {
+            this(result, null);
+        }
+    }
+
+    /**
+     * The space that a backup's copy would take on each of the peer's {@code nodeNames}.
+     *
+     * @param shortageResult the copy's result if other copies leave less than {@code requiredBytes} of {@code availableBytes}
+     */
+    record SpaceDemand(
+            @Wire(1) long requiredBytes,
+            @Wire(2) long availableBytes,
+            @Wire(3) List<String> nodeNames,
+            @Wire(4) CommandResult shortageResult) {}
 
     /** {@code message} explains an error to the NBD client. {@code writerSessionId} is 0 if the disk has no writer. */
     @Wire(9)

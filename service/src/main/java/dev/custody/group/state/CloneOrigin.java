@@ -23,7 +23,8 @@ public record CloneOrigin(
         @Stored("copiedAddress") long copiedAddress,
         @Stored("uncopiedBytes") long uncopiedBytes) {
     CloneOrigin withCopiedAddress(long address, long copiedBytes) {
-        return new CloneOrigin(groupName, backupId, requestId, layout, baseLayerId, address, Math.max(0, uncopiedBytes - copiedBytes));
+        return new CloneOrigin(
+                groupName, backupId, requestId, layout, baseLayerId, address, Math.max(0, uncopiedBytes - copiedBytes));
     }
 
     /** The size is 0 for a disk that was added to the clone. */

@@ -113,7 +113,9 @@ public sealed interface GroupCommand {
 
     /** {@code dataBytes} is the origin's data between the previous address and {@code address}. */
     @Stored("RecordCopiedAddress")
-    record RecordCopiedAddress(@Stored("address") long address, @Stored("dataBytes") long dataBytes) implements CloneCommand {}
+    record RecordCopiedAddress(
+            @Stored("address") long address,
+            @Stored("dataBytes") long dataBytes) implements CloneCommand {}
 
     @Stored("DetachOrigin")
     record DetachOrigin() implements CloneCommand {}
