@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Counts the replicas and preferred primaries assigned to each node, and chooses the nodes for further ones. */
 final class LoadTable {
@@ -36,8 +37,12 @@ final class LoadTable {
     }
 
     static boolean hasSpace(NodeStatus node) {
-        long reservedBytes = StorageOptions.DEFAULT.computeReservedBytes(node.capacityBytes());
-        return node.availableBytes() - reservedBytes >= node.capacityBytes() * MIN_AVAILABLE_FRACTION;
+        return computeUsableBytes(node) >= node.capacityBytes() * MIN_AVAILABLE_FRACTION;
+    }
+
+    /** Returns the node's free space beyond its reserve. */
+    static long computeUsableBytes(NodeStatus node) {
+        return node.availableBytes() - StorageOptions.DEFAULT.computeReservedBytes(node.capacityBytes());
     }
 
     static double computeAvailableFraction(NodeStatus node) {
@@ -52,7 +57,7 @@ final class LoadTable {
     Placement placeGroup(String groupName) {
         List<String> chosen = new ArrayList<>();
         while (chosen.size() < Math.min(REPLICA_COUNT, candidates.size())) {
-            chosen.add(chooseLeastLoaded(groupName, listBestTargets(chosen, chosen))
+            chosen.add(chooseLeastLoaded(groupName, listBestTargets(chosen, chosen, _ -> true))
                     .name());
         }
         List<String> replicas = orderByPrimaryCount(chosen);
@@ -63,11 +68,12 @@ final class LoadTable {
 
     /**
      * Returns the candidates outside {@code replicas} that are equally the best for a further replica beside
-     * {@code keptReplicas}: live ones first, then those with space, then those in the rack that holds the fewest.
+     * {@code keptReplicas}: live ones first, then those with space, then those that {@code fitsCopy} accepts, then those in the rack that holds the fewest.
      */
-    List<NodeStatus> listBestTargets(List<String> replicas, List<String> keptReplicas) {
+    List<NodeStatus> listBestTargets(List<String> replicas, List<String> keptReplicas, Predicate<NodeStatus> fitsCopy) {
         Comparator<NodeStatus> order = Comparator.comparing((NodeStatus node) -> !node.live())
                 .thenComparing(node -> !hasSpace(node))
+                .thenComparing(node -> !fitsCopy.test(node))
                 .thenComparingInt(node -> racks.countNodesInSameRack(node.name(), keptReplicas));
         List<NodeStatus> others = candidates.values().stream()
                 .filter(node -> !replicas.contains(node.name()))

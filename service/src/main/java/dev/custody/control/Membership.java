@@ -16,7 +16,8 @@ record Membership(
         RegionCaches caches,
         NodeRegistration registration,
         LongSupplier availableBytes,
-        Supplier<List<String>> unreachableNodes) {
+        Supplier<List<String>> unreachableNodes,
+        LargeReplicas largeReplicas) {
     /** Free space is published when it has changed by this fraction of the capacity, as every node reads each write. */
     private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
 
@@ -28,7 +29,8 @@ record Membership(
                     () -> curator.create().orSetData().forPath(Znodes.NODES + "/" + name, CBOR.encode(registration)));
         }
         String path = Znodes.LIVE + "/" + name;
-        Liveness liveness = new Liveness(availableBytes.getAsLong(), unreachableNodes.get());
+        Liveness liveness =
+                new Liveness(availableBytes.getAsLong(), unreachableNodes.get(), largeReplicas.collectSizes());
         if (!deleteUnlessOwned(path)) {
             StoreClient.tryWrite(
                     () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
@@ -66,6 +68,7 @@ record Membership(
         Liveness published = caches.liveNodes().getValues().get(registration.name());
         return published == null
                 || !published.unreachableNodes().equals(current.unreachableNodes())
+                || !published.copyBytesByGroup().equals(current.copyBytesByGroup())
                 || Math.abs(published.availableBytes() - current.availableBytes())
                         > registration.capacityBytes() * PUBLISHED_CHANGE_FRACTION;
     }

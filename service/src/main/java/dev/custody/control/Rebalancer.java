@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,11 @@ final class Rebalancer implements ControllerListener {
     /** The last input that needed no change. Racks of unequal size make planning slow, since loads never even out. */
     private @Nullable PlannerInput stableInput;
 
-    private record PlannerInput(List<NodeStatus> nodes, Set<String> overdueNodes, List<Placement> placements) {}
+    private record PlannerInput(
+            List<NodeStatus> nodes,
+            Set<String> overdueNodes,
+            List<Placement> placements,
+            Map<UUID, Long> copyBytesByGroup) {}
 
     Rebalancer(CuratorFramework curator, RegionCaches caches, Duration repairDelay) {
         this.curator = curator;
@@ -73,11 +78,12 @@ final class Rebalancer implements ControllerListener {
             // The repair delay of an absent node is still running.
             isPlanningDue = true;
         }
-        var input = new PlannerInput(nodes, overdueNodes, caches.listPlacements());
+        List<Placement> placements = caches.listPlacements();
+        var input = new PlannerInput(nodes, overdueNodes, placements, caches.collectCopyBytes(placements));
         if (input.equals(stableInput)) {
             return;
         }
-        List<Placement> changes = ReplicaPlanner.planChanges(nodes, overdueNodes, input.placements());
+        List<Placement> changes = ReplicaPlanner.planChanges(nodes, overdueNodes, placements, input.copyBytesByGroup());
         if (changes.isEmpty()) {
             stableInput = input;
         } else {

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.custody.control.Znodes.Liveness;
 import dev.custody.control.Znodes.RegionState;
+import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -85,6 +87,23 @@ record RegionCaches(
                                 .filter(report -> report.unreachableNodes().contains(name))
                                 .count()
                 <= reports.size() - 1);
+    }
+
+    /** Returns the largest size that a live in-sync member has published for each group. See {@link LargeReplicas}. */
+    Map<UUID, Long> collectCopyBytes(List<Placement> groupPlacements) {
+        Map<String, Liveness> reports = liveNodes.getValues();
+        Map<UUID, Long> copyBytesByGroup = new HashMap<>();
+        for (Placement placement : groupPlacements) {
+            for (NodeId member : placement.inSync()) {
+                Liveness report = reports.get(member.name());
+                Long byteCount =
+                        report == null ? null : report.copyBytesByGroup().get(placement.groupId());
+                if (byteCount != null) {
+                    copyBytesByGroup.merge(placement.groupId(), byteCount, Math::max);
+                }
+            }
+        }
+        return copyBytesByGroup;
     }
 
     private List<NodeStatus> listNodes(Predicate<String> isReachable) {

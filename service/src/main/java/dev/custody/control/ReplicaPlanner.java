@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -34,6 +35,10 @@ final class ReplicaPlanner {
     /** Nodes publish their free space at different times, so equal values can differ by about this much. */
     private static final double SPACE_TOLERANCE_FRACTION = 0.02;
 
+    /** A primary sends an image only to a node that has this much space beside it. */
+    private static final long JOIN_MARGIN_BYTES = 32 << 20;
+
+    private final Map<UUID, Long> copyBytesByGroup;
     private final Map<String, NodeStatus> nodesByName;
     private final Set<String> overdueNodes;
     private final Set<String> fullNodes;
@@ -41,10 +46,16 @@ final class ReplicaPlanner {
     private final List<Placement> unchanged;
     private final List<Placement> changed = new ArrayList<>();
     private final Map<String, Integer> incomingCounts = new HashMap<>();
+    private final Map<String, Long> incomingBytes = new HashMap<>();
     private final Map<String, Integer> outgoingCounts = new HashMap<>();
 
-    private ReplicaPlanner(List<NodeStatus> nodes, Set<String> overdueNodes, List<Placement> placements) {
+    private ReplicaPlanner(
+            List<NodeStatus> nodes,
+            Set<String> overdueNodes,
+            List<Placement> placements,
+            Map<UUID, Long> copyBytesByGroup) {
         this.overdueNodes = overdueNodes;
+        this.copyBytesByGroup = copyBytesByGroup;
         nodesByName = nodes.stream().collect(toMap(NodeStatus::name, Function.identity()));
         fullNodes = nodes.stream()
                 .filter(node -> node.live() && !LoadTable.hasSpace(node))
@@ -59,9 +70,14 @@ final class ReplicaPlanner {
      * Returns the placements to store, each with at most one change.
      *
      * @param overdueNodes the registered nodes that have been absent for longer than the repair delay
+     * @param copyBytesByGroup the sizes of the large groups
      */
-    static List<Placement> planChanges(List<NodeStatus> nodes, Set<String> overdueNodes, List<Placement> placements) {
-        ReplicaPlanner planner = new ReplicaPlanner(nodes, overdueNodes, placements);
+    static List<Placement> planChanges(
+            List<NodeStatus> nodes,
+            Set<String> overdueNodes,
+            List<Placement> placements,
+            Map<UUID, Long> copyBytesByGroup) {
+        ReplicaPlanner planner = new ReplicaPlanner(nodes, overdueNodes, placements, copyBytesByGroup);
         planner.applyRule(planner::replaceLostReplica);
         planner.applyRule(planner::replaceFullReplica);
         planner.applyRule(planner::replaceRemovedHome);
@@ -106,14 +122,14 @@ final class ReplicaPlanner {
         return replaceReplica(
                 placement,
                 name -> fullNodes.contains(name) && !inSyncNames.contains(name),
-                (_, target) -> acceptsOptionalCopy(target));
+                (_, target) -> acceptsOptionalCopy(target) && fitsCopy(placement, target));
     }
 
     private Placement replaceDrainingReplica(Placement placement) {
         return replaceReplica(
                 placement,
                 name -> testNode(name, node -> node.draining() || !node.storage()),
-                (_, target) -> acceptsOptionalCopy(target));
+                (_, target) -> acceptsOptionalCopy(target) && fitsCopy(placement, target));
     }
 
     private Placement separateRacks(Placement placement) {
@@ -123,7 +139,9 @@ final class ReplicaPlanner {
         return replaceReplica(
                 placement,
                 _ -> true,
-                (source, target) -> acceptsOptionalCopy(target) && compareRackSharing(placement, source, target) < 0);
+                (source, target) -> acceptsOptionalCopy(target)
+                        && fitsCopy(placement, target)
+                        && compareRackSharing(placement, source, target) < 0);
     }
 
     private Placement balanceReplicas(Placement placement) {
@@ -134,6 +152,7 @@ final class ReplicaPlanner {
                 placement,
                 _ -> true,
                 (sourceName, target) -> testNode(sourceName, source -> isWorthMoving(source, target))
+                        && fitsCopy(placement, target)
                         && compareRackSharing(placement, sourceName, target) <= 0);
     }
 
@@ -181,7 +200,9 @@ final class ReplicaPlanner {
     private @Nullable String findTarget(Placement placement, String source, Predicate<NodeStatus> isEligible) {
         List<String> excludedNames = new ArrayList<>(placement.replicas());
         excludedNames.addAll(placement.recovery().keptTerms().keySet());
-        List<NodeStatus> targets = loads.listBestTargets(excludedNames, listKeptReplicas(placement, source)).stream()
+        List<NodeStatus> targets = loads
+                .listBestTargets(excludedNames, listKeptReplicas(placement, source), node -> fitsCopy(placement, node))
+                .stream()
                 .filter(node -> node.live() && isEligible.test(node))
                 .toList();
         return targets.isEmpty()
@@ -218,6 +239,14 @@ final class ReplicaPlanner {
         return LoadTable.hasSpace(target) && incomingCounts.getOrDefault(target.name(), 0) < MAX_INCOMING_COPY_COUNT;
     }
 
+    /** Unfinished copies count with their whole size, although a part may already be stored. */
+    private boolean fitsCopy(Placement placement, NodeStatus target) {
+        Long copyBytes = copyBytesByGroup.get(placement.groupId());
+        return copyBytes == null
+                || copyBytes + JOIN_MARGIN_BYTES + incomingBytes.getOrDefault(target.name(), 0L)
+                        <= LoadTable.computeUsableBytes(target);
+    }
+
     private boolean isLost(String nodeName) {
         return !nodesByName.containsKey(nodeName) || overdueNodes.contains(nodeName);
     }
@@ -236,7 +265,11 @@ final class ReplicaPlanner {
         Set<String> inSyncNames = listInSyncNames(placement);
         placement.replicas().stream()
                 .filter(name -> !inSyncNames.contains(name))
-                .forEach(name -> incomingCounts.merge(name, increment, Integer::sum));
+                .forEach(name -> {
+                    incomingCounts.merge(name, increment, Integer::sum);
+                    incomingBytes.merge(
+                            name, increment * copyBytesByGroup.getOrDefault(placement.groupId(), 0L), Long::sum);
+                });
         inSyncNames.stream()
                 .filter(name -> !placement.replicas().contains(name))
                 .forEach(name -> outgoingCounts.merge(name, increment, Integer::sum));

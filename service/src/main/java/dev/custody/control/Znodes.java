@@ -4,6 +4,7 @@ import dev.custody.model.Cbor;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stored;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -53,12 +54,17 @@ final class Znodes {
         }
     }
 
-    /** {@code unreachableNodes} are those from which the node receives nothing on its node port. */
+    /**
+     * @param unreachableNodes those from which the node receives nothing on its node port
+     * @param copyBytesByGroup see {@link LargeReplicas}
+     */
     record Liveness(
             @Stored("availableBytes") long availableBytes,
-            @Stored("unreachableNodes") List<String> unreachableNodes) {
+            @Stored("unreachableNodes") List<String> unreachableNodes,
+            @Stored("copyBytesByGroup") Map<UUID, Long> copyBytesByGroup) {
         Liveness {
             unreachableNodes = Objects.requireNonNullElse(unreachableNodes, List.of());
+            copyBytesByGroup = Objects.requireNonNullElse(copyBytesByGroup, Map.of());
         }
     }
 

@@ -7,6 +7,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
+import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.Collection;
@@ -22,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.state.ConnectionState;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final RegionCaches caches;
     private final Pairing pairing;
     private final Membership membership;
+    private final LargeReplicas largeReplicas;
     private final RecoveryFence fence;
     private final GroupCreator groupCreator;
     private final ControllerElection election;
@@ -67,7 +70,9 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         curator = StoreClient.createCurator(members);
         caches = RegionCaches.createCaches(curator, fatalHandler);
         pairing = new Pairing(curator, caches);
-        membership = new Membership(curator, caches, registration, availableBytes, () -> unreachableNodes);
+        largeReplicas = new LargeReplicas(registration.capacityBytes());
+        membership =
+                new Membership(curator, caches, registration, availableBytes, () -> unreachableNodes, largeReplicas);
         fence = new RecoveryFence(curator, caches);
         groupCreator = new GroupCreator(curator, caches, fence, placementWorker);
         election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);
@@ -146,6 +151,26 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
                 () -> setUnreachableNodes(network.listNodes().stream()
                         .filter(nodeName -> !network.isReachable(nodeName))
                         .toList()));
+    }
+
+    /** Publishes the sizes of a shard's large replicas, for the controller's choice of nodes. {@code loop} owns {@code store}. */
+    public void followReplicaSizes(int shardIndex, EventLoop loop, ShardStore store) {
+        loop.scheduleRepeatedly(
+                PUBLISH_INTERVAL,
+                () -> setReplicaSizes(
+                        shardIndex,
+                        store.listGroups().stream()
+                                .collect(Collectors.toMap(
+                                        groupId -> groupId,
+                                        groupId -> store.openGroup(groupId).estimateCopyBytes()))));
+    }
+
+    RegionCaches getCaches() {
+        return caches;
+    }
+
+    void setReplicaSizes(int shardIndex, Map<UUID, Long> copyBytesByGroup) {
+        largeReplicas.recordSizes(shardIndex, copyBytesByGroup);
     }
 
     void setUnreachableNodes(List<String> nodeNames) {

@@ -210,6 +210,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         instruments.addHungDiskDetector(shard.getReplicaManager()::isDiskHung);
         instruments.addWaitTimes(shard.getWriteWaitTimes(), transfers.getWaitTimes());
         shutdown.addShard(loop, shard.getReplicaManager());
+        region.followReplicaSizes(shardIndex, loop, store);
         if (shardIndex == 0) {
             region.startPeerDirectory(loop, linkNetwork);
             region.followReachability(loop, regionNetwork);

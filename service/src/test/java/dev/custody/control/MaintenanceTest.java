@@ -136,6 +136,25 @@ class MaintenanceTest {
     }
 
     @Test
+    void publishesRoundedSizesOfLargeReplicasOfInSyncMembers() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        UUID groupId = createLedGroup(nodes.getFirst()).groupId();
+        ZooKeeperRegion spare = region.startNode("n4");
+        long unitBytes = (1L << 40) / 100;
+
+        spare.setReplicaSizes(0, Map.of(groupId, 50 * unitBytes));
+        nodes.get(0).setReplicaSizes(0, Map.of(groupId, 2 * unitBytes));
+        nodes.get(1).setReplicaSizes(0, Map.of(groupId, 2 * unitBytes + 1, UUID.randomUUID(), unitBytes - 1));
+
+        RegionCaches caches = spare.getCaches();
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(() -> assertThat(caches.liveNodes().getValues().values())
+                        .flatExtracting(report -> report.copyBytesByGroup().values())
+                        .containsExactlyInAnyOrder(2 * unitBytes, 3 * unitBytes, 50 * unitBytes));
+        assertThat(caches.collectCopyBytes(caches.listPlacements())).isEqualTo(Map.of(groupId, 3 * unitBytes));
+    }
+
+    @Test
     void movesOldAndNewPlacementsIntoGenerationOfRegionRecovery() throws IOException, InterruptedException {
         ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
         Placement original = createLedGroup(node);

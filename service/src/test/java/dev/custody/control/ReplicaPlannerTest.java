@@ -4,25 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaPlannerTest {
     private static final long CAPACITY_BYTES = 1000;
+    private static final long MIB = 1 << 20;
     private static final int MAX_ROUND_COUNT = 1000;
 
     private final Map<String, NodeStatus> nodes = new TreeMap<>();
     private final Map<String, Placement> placements = new TreeMap<>();
     private final Map<String, String> racksByNode = new TreeMap<>();
+    private final Map<UUID, Long> copyBytesByGroup = new HashMap<>();
     private final Set<String> overdueNodes = new HashSet<>();
 
     @ParameterizedTest
@@ -206,6 +211,83 @@ class ReplicaPlannerTest {
         assertThat(countReplicas("n6")).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @CsvSource({"150, 600, n4", "600, 150, n3", "220, 240, n4"})
+    void repairsOnNodeThatFitsTheCopy(long firstUsableMib, long secondUsableMib, String expectedNode) {
+        createLargeGroups(1, firstUsableMib, secondUsableMib);
+        nodes.remove("n0");
+
+        runUntilStable();
+
+        assertThat(placements.get("g0").replicas()).containsExactlyInAnyOrder("n1", "n2", expectedNode);
+    }
+
+    @Test
+    void repairsOnSomeNodeIfTheCopyFitsOnNone() {
+        createLargeGroups(1, 150, 150);
+        nodes.remove("n0");
+
+        runUntilStable();
+
+        assertThat(countReplicas("n3") + countReplicas("n4")).isOne();
+    }
+
+    @Test
+    void movesOnlyTheCopiesThatFitTogether() {
+        createLargeGroups(3, 150, 500);
+        putNode("n0", true, true, 800 * MIB, 400 * MIB);
+
+        assertThat(planChanges())
+                .filteredOn(change -> !change.replicas().contains("n0"))
+                .hasSize(2)
+                .allSatisfy(change -> assertThat(change.replicas()).contains("n4"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, 0", "600, 1"})
+    void separatesRacksOnlyIfTheCopyFits(long usableMib, long expectedReplicaCount) {
+        racksByNode.putAll(Map.of("n0", "a", "n1", "a", "n2", "b", "n3", "c", "n4", "b"));
+        createLargeGroups(1, usableMib, 600);
+
+        runUntilStable();
+
+        assertThat(countReplicas("n3")).isEqualTo(expectedReplicaCount);
+    }
+
+    @Test
+    void balancesNoCopyToNodeThatItDoesNotFit() {
+        createLargeGroups(3, 150, 150);
+
+        runUntilStable();
+
+        assertThat(countReplicas("n3") + countReplicas("n4")).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the controller does not learn that a copy waits for space",
+            withExceptions = AssertionError.class)
+    void replacesTargetThatTheGroupHasOutgrown() {
+        createLargeGroups(1, 150, 600);
+        nodes.remove("n0");
+        Placement placement = placements.get("g0");
+        storePlacement(placement.withReplicas("n1", List.of("n1", "n2", "n3")), List.of("n1", "n2"));
+
+        runUntilStable();
+
+        assertThat(countReplicas("n4")).isOne();
+    }
+
+    /** Groups of 200 MiB are on n0 to n2. The arguments are the free space of n3 and n4 beyond their reserve of 100 MiB. */
+    private void createLargeGroups(int groupCount, long firstUsableMib, long secondUsableMib) {
+        IntStream.range(0, 3).forEach(index -> putNode("n" + index, true, false, 800 * MIB, 400 * MIB));
+        LoadTable loads = new LoadTable(List.copyOf(nodes.values()), List.of());
+        IntStream.range(0, groupCount).forEach(index -> completeChange(loads.placeGroup("g" + index)));
+        placements.values().forEach(placement -> copyBytesByGroup.put(placement.groupId(), 200 * MIB));
+        putNode("n3", true, false, 800 * MIB, (100 + firstUsableMib) * MIB);
+        putNode("n4", true, false, 800 * MIB, (100 + secondUsableMib) * MIB);
+    }
+
     private void assignRacks(int nodeCount, int rackCount) {
         IntStream.range(0, nodeCount).forEach(index -> racksByNode.put("n" + index, "r" + index % rackCount));
     }
@@ -246,7 +328,8 @@ class ReplicaPlannerTest {
     }
 
     private List<Placement> planChanges() {
-        return ReplicaPlanner.planChanges(List.copyOf(nodes.values()), overdueNodes, List.copyOf(placements.values()));
+        return ReplicaPlanner.planChanges(
+                List.copyOf(nodes.values()), overdueNodes, List.copyOf(placements.values()), copyBytesByGroup);
     }
 
     private void runUntilStable() {
