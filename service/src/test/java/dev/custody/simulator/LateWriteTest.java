@@ -86,6 +86,27 @@ final class LateWriteTest {
         assertThat(current.writeByte(3)).isNull();
     }
 
+    /** The requests bypass the gateway, which also rejects a connection once a newer one of its own has written. */
+    @Test
+    void primaryRejectsAnOldAttachmentAfterItsGatewayHasOpenedANewSession() {
+        var attach = new GroupRequest.Attach("data", null, null);
+        Attachment abandoned =
+                pair.north.awaitReply(PairFixture.GROUP_NAME, attach).attachment();
+        assertThat(new Connection(1).writeByte(2)).isNull();
+        GroupReply.Attached current = pair.north.awaitReply(PairFixture.GROUP_NAME, attach);
+        long gatewayId = 7;
+        long sessionId = 8;
+        var open = new GroupRequest.OpenWriter(current.attachment(), gatewayId, sessionId, current.writerSessionId());
+        assertThat(pair.north.awaitReply(PairFixture.GROUP_NAME, open).currentSessionId())
+                .isEqualTo(sessionId);
+
+        var lateWrite = new GroupRequest.Write(abandoned, sessionId, 1, 0, 1, new byte[] {1});
+
+        assertThat(pair.north.awaitReply(PairFixture.GROUP_NAME, lateWrite).error())
+                .isEqualTo(DiskError.STALE_ATTACHMENT);
+        assertThat(new Connection(1).readByte()).isEqualTo(2);
+    }
+
     @Test
     void acceptsAnIdleConnectionsWriteIfOnlyAnOlderOneOfItsGatewayHasWrittenSinceItAttached() {
         assertThat(new Connection(1).writeByte(1)).isNull();
