@@ -114,6 +114,26 @@ final class StrictPolicyTest {
     }
 
     @Test
+    void defaultPolicyHoldsWritesForAFullStandbyThatLacksTheEpochAfterAShortCut() {
+        applyPolicy(RpoPolicy.ENFORCE);
+        startOutage(Outage.STANDBY_FULL);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        long initialEpoch = pair.north.awaitStatus(PairFixture.GROUP_NAME).epoch();
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).epoch()).isGreaterThan(initialEpoch);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        pair.cutLink();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        exceedObjective(pair.north);
+
+        startHeldWrite();
+    }
+
+    @Test
     void defaultPolicyKeepsWritingForAFullStandbyAfterACutThatPassedTheObjective() {
         applyPolicy(RpoPolicy.ENFORCE);
         startOutage(Outage.STANDBY_FULL);

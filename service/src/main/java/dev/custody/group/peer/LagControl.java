@@ -157,10 +157,13 @@ public final class LagControl {
                 .equals(context.getCommitted().getCustody().current())) {
             return false;
         }
-        if (mirror.computeStateIgnoringSpace() != Protection.PROTECTED && !isSeedingNewGroup()) {
+        boolean isStandbyFull = mirror.computeMirrorState() == Protection.STANDBY_FULL;
+        if (mirror.computeStateIgnoringSpace() != Protection.PROTECTED
+                && !isSeedingNewGroup()
+                && !(isStandbyFull && isCatchingUpWithStandby())) {
             return false;
         }
-        if (mirror.computeMirrorState() == Protection.STANDBY_FULL) {
+        if (isStandbyFull) {
             // No delta can shorten the backlog, so a later start would only be closer to the RPO.
             return mirror.measureMaxAgeMillis() <= spec.rpoMillis();
         }
@@ -170,6 +173,14 @@ public final class LagControl {
                         : UNMEASURED_START_MARGINS_PER_RPO);
         return mirror.canSendDeltas()
                 && mirror.measureMaxAgeMillis() <= spec.rpoMillis() - throttle.getBacklogMillis() - marginMillis;
+    }
+
+    /** A group stays in this state at any age until a snapshot of its epoch crosses, which a full standby prevents. */
+    private boolean isCatchingUpWithStandby() {
+        PeerRecord peer = context.getProposed().getCustody().peer();
+        return mirror.computeStateIgnoringSpace() == Protection.CATCHING_UP
+                && peer != null
+                && peer.custody().isStandby();
     }
 
     /** Writers that start before the first delta has arrived could otherwise outrun the link without a bound. */
