@@ -46,7 +46,8 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
         // Half of the job's age leaves out the stand-down, during which little is sent.
         int intervalSeconds =
                 (int) Math.clamp(ageMillis / 2, MIN_RATE_INTERVAL_MILLIS, GetResyncProgress.MAX_INTERVAL_MILLIS) / 1000;
-        var request = new GetResyncProgress(job.getRequestId(), intervalSeconds * 1000L);
+        var request = new GetResyncProgress(job.getRequestId(), intervalSeconds * 1000L)
+                .withAction(job.definition().parameters().action());
         Map<String, Outcome> outcomes = new HashMap<>();
         listTransfers(job)
                 .forEach((name, groupIndex) ->

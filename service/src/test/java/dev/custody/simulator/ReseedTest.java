@@ -89,6 +89,27 @@ class ReseedTest {
     }
 
     @Test
+    void countsAllDataInTotalBeforeAndDuringTheCopy() {
+        int dataBytes = 4096;
+        pair.writeBytes(pair.north, dataBytes);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(readTotalBytes("queued")).isGreaterThanOrEqualTo(dataBytes);
+
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.runJob(pair.south, JobAction.RESEED);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(readTotalBytes(pair.south.operator().listJobs().getLast().getRequestId()))
+                .isGreaterThanOrEqualTo(dataBytes);
+    }
+
+    private long readTotalBytes(String requestId) {
+        var request = new GroupRequest.GetResyncProgress(requestId).withAction(JobAction.RESEED);
+        return pair.south.awaitReply(PairFixture.GROUP_NAME, request).totalBytes();
+    }
+
+    @Test
     void completesWithoutTheLinkAndKeepsWhatTheSenderCountsAsMirrored() {
         String backupId = reseedWithoutInformingSender();
         assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).lagSeconds()).isZero();

@@ -83,7 +83,7 @@ public final class ResyncRequests {
             return new GroupReply.ResyncProgress(
                     false,
                     false,
-                    mirror.getPeerUnmirroredBytes(0),
+                    mirror.getPeerUnmirroredBytes(request.isReseed(), 0),
                     0,
                     RateHistory.EMPTY,
                     0,
@@ -92,7 +92,8 @@ public final class ResyncRequests {
         }
         boolean isComplete = !state.getCustody().isResyncing();
         long receivedBytes = state.getResync().getReceivedBytes();
-        long expectedBytes = mirror.getPeerUnmirroredBytes(state.getResync().getExpectedBytes());
+        long expectedBytes = mirror.getPeerUnmirroredBytes(
+                request.isReseed(), state.getResync().getExpectedBytes());
         return new GroupReply.ResyncProgress(
                 true,
                 isComplete,

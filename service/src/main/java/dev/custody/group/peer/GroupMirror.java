@@ -174,8 +174,11 @@ public final class GroupMirror {
     }
 
     /** Returns an upper bound on what the peer would have to send to this region, by its last report if there is one. */
-    public long getPeerUnmirroredBytes(long defaultBytes) {
-        return peerReport == null ? defaultBytes : peerReport.unmirroredBytes();
+    public long getPeerUnmirroredBytes(boolean isFullCopy, long defaultBytes) {
+        if (peerReport == null) {
+            return defaultBytes;
+        }
+        return isFullCopy ? peerReport.storedBytes() : peerReport.unmirroredBytes();
     }
 
     /** Returns the backlog in the peer's last report. */

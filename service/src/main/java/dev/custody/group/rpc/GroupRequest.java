@@ -180,16 +180,23 @@ public sealed interface GroupRequest<R extends GroupReply> {
     record GetResyncProgress(
             @Wire(1) String requestId,
             @Wire(2) long intervalMillis,
-            @Wire(3) boolean includesBacklog) implements GroupRequest<GroupReply.ResyncProgress> {
+            @Wire(3) boolean includesBacklog,
+            @Wire(4) boolean isReseed)
+            implements GroupRequest<GroupReply.ResyncProgress> {
         public static final long MAX_INTERVAL_MILLIS = 30_000;
 
         public GetResyncProgress(String requestId) {
-            this(requestId, MAX_INTERVAL_MILLIS, false);
+            this(requestId, MAX_INTERVAL_MILLIS, false, false);
         }
 
         /** For a forecast. The group also asks the survivor for a newer backlog. */
         public GetResyncProgress(String requestId, long intervalMillis) {
-            this(requestId, intervalMillis, true);
+            this(requestId, intervalMillis, true, false);
+        }
+
+        /** A group that the job has not reached yet cannot know that its delta will be a full copy. */
+        public GetResyncProgress withAction(JobAction action) {
+            return new GetResyncProgress(requestId, intervalMillis, includesBacklog, action == JobAction.RESEED);
         }
     }
 
