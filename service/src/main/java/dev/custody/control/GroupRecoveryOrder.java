@@ -31,7 +31,7 @@ record GroupRecoveryOrder(
     private static final Logger LOG = LoggerFactory.getLogger(GroupRecoveryOrder.class);
 
     private record Attempt(
-            String groupName, GroupRecovery recovery, CompletableFuture<Map<String, CopyReport>> reports) {}
+            String groupName, long term, GroupRecovery recovery, CompletableFuture<Map<String, CopyReport>> reports) {}
 
     List<GroupRecoveryResult> recoverGroups(List<String> groupNames) {
         Map<String, GroupRecoveryResult> results = new HashMap<>();
@@ -59,28 +59,51 @@ record GroupRecoveryOrder(
                 .toList();
     }
 
+    static String describeChangedRisk(String message) {
+        return "the risk has changed since it was confirmed; repeat the command to confirm this one: " + message;
+    }
+
     private Plan planRecovery(Attempt attempt) {
         Plan plan = attempt.recovery().planRecovery(attempt.reports().join(), acceptDataLoss);
-        return plan instanceof Plan.Accepted accepted
-                        && accepted.risksDataLoss()
-                        && confirmedRisks != null
-                        && !accepted.message().equals(confirmedRisks.get(attempt.groupName()))
-                ? new Plan.Refused(
-                        "the risk has changed since it was confirmed; repeat the command to confirm this one: "
-                                + accepted.message())
-                : plan;
+        if (!(plan instanceof Plan.Accepted accepted && accepted.risksDataLoss())) {
+            return plan;
+        }
+        String message = accepted.message() + ". " + describeLostNodes(attempt);
+        return confirmedRisks == null || message.equals(confirmedRisks.get(attempt.groupName()))
+                ? new Plan.Accepted(accepted.proposal(), true, message)
+                : new Plan.Refused(describeChangedRisk(message));
+    }
+
+    /** Changes if lost nodes return during the prompt, so that a confirmation does not cover what they hold or acknowledge. */
+    private String describeLostNodes(Attempt attempt) {
+        List<String> holderNames = attempt.reports().join().values().stream()
+                .filter(copy ->
+                        lostNodes.contains(copy.node().name()) && copy.log().lastIndex() > 0)
+                .map(copy -> copy.node().name())
+                .sorted()
+                .toList();
+        return holderNames.isEmpty()
+                ? "None of them answers with data in term %d".formatted(attempt.term())
+                : "%s still run and hold data".formatted(holderNames);
     }
 
     private List<Attempt> startAttempts(List<String> groupNames) {
         List<String> storageNodes = caches.listStorageNodes();
+        // A survey waits for its timeout if a node is dead.
+        List<String> liveLostNodes = caches.listNodes().stream()
+                .filter(node -> acceptDataLoss && node.live() && lostNodes.contains(node.name()))
+                .map(NodeStatus::name)
+                .toList();
         List<Attempt> attempts = new ArrayList<>();
         for (String groupName : groupNames) {
             Placement placement = caches.placements().getValues().get(groupName);
             if (placement != null) {
                 var recovery = new GroupRecovery(placement, storageNodes, lostNodes);
                 if (recovery.isApplicable()) {
+                    List<String> nodeNames = new ArrayList<>(recovery.listSurveyedNodes());
+                    nodeNames.addAll(liveLostNodes);
                     attempts.add(new Attempt(
-                            groupName, recovery, surveyor.surveyCopies(placement, recovery.listSurveyedNodes())));
+                            groupName, placement.term(), recovery, surveyor.surveyCopies(placement, nodeNames)));
                 }
             }
         }

@@ -57,6 +57,7 @@ public interface Maintenance {
      * Lets ZooKeeper form a quorum from the members that answer. It needs no quorum, but this node must be a member.
      *
      * @param lostMembers those of a dry run's result; it is refused if any other member has stopped answering since
+     * @param confirmedRisk unless null, the message of that result; it is refused if the present one differs
      */
-    RegionRecoveryResult recoverRegion(List<String> lostMembers, boolean dryRun);
+    RegionRecoveryResult recoverRegion(List<String> lostMembers, @Nullable String confirmedRisk, boolean dryRun);
 }

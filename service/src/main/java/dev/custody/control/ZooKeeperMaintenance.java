@@ -133,7 +133,8 @@ record ZooKeeperMaintenance(
     }
 
     @Override
-    public RegionRecoveryResult recoverRegion(List<String> lostMembers, boolean dryRun) {
+    public RegionRecoveryResult recoverRegion(
+            List<String> lostMembers, @Nullable String confirmedRisk, boolean dryRun) {
         EmbeddedMember localMember = ensembleAccess.localMember();
         if (localMember == null) {
             throw new RegionException(
@@ -150,6 +151,8 @@ record ZooKeeperMaintenance(
             if (!lostMembers.containsAll(plan.lostMembers())) {
                 throw createRefusal("members %s do not answer, but only %s were declared lost; run the command again"
                         .formatted(plan.lostMembers(), lostMembers));
+            } else if (confirmedRisk != null && !confirmedRisk.equals(plan.message())) {
+                throw createRefusal(GroupRecoveryOrder.describeChangedRisk(plan.message()));
             }
             LOG.warn("an operator ordered a region recovery: {}", plan.message());
             localMember.orderRecovery(plan.lostMembers());

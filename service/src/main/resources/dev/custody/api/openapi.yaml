@@ -1187,6 +1187,9 @@ components:
       properties:
         region: {$ref: '#/components/schemas/Name'}
         lost_members: {type: array, items: {$ref: '#/components/schemas/Name'}}
+        confirmed_risk:
+          description: The message of a dry run. With this key, the recovery is refused if the present message differs
+          type: [string, 'null']
     RegionRecoveryView:
       type: object
       properties:

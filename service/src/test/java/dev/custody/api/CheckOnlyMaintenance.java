@@ -40,7 +40,7 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
     }
 
     @Override
-    public RegionRecoveryResult recoverRegion(List<String> lostMembers, boolean dryRun) {
+    public RegionRecoveryResult recoverRegion(List<String> lostMembers, String confirmedRisk, boolean dryRun) {
         throw runCheck();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.custody.control.Maintenance.GroupRecoveryResult;
+import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.TestEnsemble;
 import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
@@ -16,6 +17,7 @@ import dev.custody.replication.ReplicationMessage.LogReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drains, removals, repairs and recoveries, as far as the configuration store decides them. */
 class MaintenanceTest {
@@ -254,6 +258,73 @@ class MaintenanceTest {
         assertThat(recoverGroup.apply(Map.of("other", risk))).isEqualTo(Outcome.REFUSED);
         assertThat(recoverGroup.apply(Map.of(GROUP_NAME, "a smaller risk"))).isEqualTo(Outcome.REFUSED);
         assertThat(recoverGroup.apply(Map.of(GROUP_NAME, risk))).isEqualTo(Outcome.DONE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesConfirmedDataLossAfterLostNodesHaveReturned(boolean areStillRunning) throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        Placement led = createLedGroup(node);
+        Set<String> lostNodes = Set.of("n2", "n3");
+        Set<String> silentNodes = new HashSet<>(lostNodes);
+        Maintenance maintenance = region.createMaintenance(
+                node,
+                (placement, nodeNames) -> CompletableFuture.completedFuture(createReports(
+                        placement,
+                        nodeNames.stream()
+                                .filter(name -> !silentNodes.contains(name))
+                                .toList())));
+        String risk = maintenance
+                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, null, true)
+                .getFirst()
+                .message();
+        if (areStillRunning) {
+            silentNodes.clear();
+        } else {
+            storePlacement(
+                    node,
+                    new Placement(
+                            led.groupId(),
+                            GROUP_NAME,
+                            led.version(),
+                            led.homeNode(),
+                            led.replicas(),
+                            2,
+                            2,
+                            led.primary(),
+                            led.inSync()));
+        }
+
+        GroupRecoveryResult result = maintenance
+                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, Map.of(GROUP_NAME, risk), false)
+                .getFirst();
+
+        assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(result.message()).contains(areStillRunning ? "[n2, n3] still run and hold data" : "in term 2");
+        assertThat(node.findPlacement(GROUP_NAME).inSync()).isEqualTo(led.inSync());
+    }
+
+    @Test
+    void refusesRegionRecoveryWhosePlanDiffersFromConfirmedOne(@TempDir Path directory) throws Exception {
+        ZooKeeperRegion node = region.startNode("n1");
+        try (var ensemble = new TestEnsemble(directory, "a", "b", "c")) {
+            ensemble.startMembers("a", "b");
+            Maintenance maintenance = node.createMaintenance(
+                    new EnsembleAccess(ensemble.getEnsemble(), ensemble.getMember("a")),
+                    (_, _) -> new CompletableFuture<>());
+            Maintenance.RegionRecoveryResult plan = await().atMost(TestEnsemble.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> maintenance.recoverRegion(List.of(), null, true), _ -> true);
+
+            assertThatThrownBy(() -> maintenance.recoverRegion(
+                            plan.lostMembers(), "region north continues from the configuration on a", false))
+                    .hasMessageContainingAll("the risk has changed", "starts anew");
+
+            await().atMost(TestEnsemble.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> maintenance.recoverRegion(plan.lostMembers(), plan.message(), false), plan::equals);
+            ensemble.awaitServing();
+        }
     }
 
     @Test

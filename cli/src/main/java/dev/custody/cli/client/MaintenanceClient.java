@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Drains and removes one region's nodes, and recovers its groups and its ZooKeeper quorum. */
 public final class MaintenanceClient {
@@ -56,10 +57,10 @@ public final class MaintenanceClient {
                 region.sendChange("/v1/groups/recover?dry_run=" + dryRun, request, GroupRecoveryView.class, dryRun));
     }
 
-    public RegionRecoveryView recoverRegion(List<String> lostMembers, boolean dryRun) {
+    public RegionRecoveryView recoverRegion(List<String> lostMembers, @Nullable String confirmedRisk, boolean dryRun) {
         return region.sendRequestToStartingNode(
                 "/v1/region/recover?dry_run=" + dryRun,
-                new RegionRecoveryRequest(region.getRegionName(), lostMembers),
+                new RegionRecoveryRequest(region.getRegionName(), lostMembers, confirmedRisk),
                 RegionRecoveryView.class);
     }
 

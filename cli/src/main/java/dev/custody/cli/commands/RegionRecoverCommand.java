@@ -23,13 +23,13 @@ final class RegionRecoverCommand extends MaintenanceCommand {
 
     @Override
     int runMaintenance(MaintenanceClient client) {
-        RegionRecoveryView plan = client.recoverRegion(List.of(), true);
+        RegionRecoveryView plan = client.recoverRegion(List.of(), null, true);
         if (changeOptions.dryRun) {
             output.printResult(plan, () -> markDryRun(plan.message()));
             return ExitCode.DONE;
         }
         confirmChange(plan.message(), "Recover region %s?".formatted(regionName));
-        RegionRecoveryView result = client.recoverRegion(plan.lostMembers(), false);
+        RegionRecoveryView result = client.recoverRegion(plan.lostMembers(), plan.message(), false);
         if (!changeOptions.noWait) {
             client.awaitQuorum();
         }

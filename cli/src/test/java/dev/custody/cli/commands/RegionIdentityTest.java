@@ -101,6 +101,13 @@ class RegionIdentityTest {
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
         assertThat(result.stderr()).contains("custody region pair --replace");
+        assertThat(cluster.north
+                        .listRequests("/v1/region/recover")
+                        .getLast()
+                        .body()
+                        .path("confirmed_risk")
+                        .asText())
+                .isEqualTo("region north continues");
     }
 
     @ParameterizedTest
