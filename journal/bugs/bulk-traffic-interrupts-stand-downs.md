@@ -17,6 +17,7 @@
     so a catch-up fell to 10 KiB/s. The limit now follows splits and stand-downs (`catchesUpBesideAQueueThatItDoesNotCause`).
 - **Rejected, by reasoning only.** An automatic retry: after a crash, a group must wait for the operator. A smaller window in replication: the stand-down would still follow its branch's chunks in the log.
   One window for all nodes: a transfer to the slow node would hold all of it.
+  Against the starvation below, a target above the delay that the smallest window sees: each shard would take the others' queue for foreign traffic, and add its own target to it. A larger minimum window: all shards together would queue past the target at a slow node.
 - **Cost.** Two wire fields. While groups are split, a transfer of an unprotected group, a branch, a copy or a replica's catch-up needs about four commits to reach full speed after 2 s of idleness: 0.1 s more in the simulator, and 20 s beside that slow disk.
   It almost stops while other traffic keeps a queue above its target in front of the follower (`catchesUpBesideALongQueueWhileAnotherGroupIsSplit`, expected to fail). A queue that formed without a limit must drain before a stand-down passes it.
 - **Limits.** A node that hears nothing from a primary for 2 s cannot tell that from a crash, and deposes it. The attempts in flight are then `interrupted`, with nothing changed (`PrimaryChangeTest.attemptActsAfterOneFollowerHasNotHeardThePrimary`, expected to fail). That happened in 2 of 72 simulated runs of one build, and none of the next,
