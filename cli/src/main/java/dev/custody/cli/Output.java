@@ -1,6 +1,7 @@
 package dev.custody.cli;
 
 import java.io.PrintWriter;
+import java.util.Map;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -14,15 +15,25 @@ public final class Output {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
+    private boolean hasPrintedResult;
+
     public boolean isJson() {
         return json;
     }
 
     /** Prints the command's only result on stdout: {@code document} with {@code --json}, and otherwise {@code text}. */
     public void printResult(Object document, Supplier<String> text) {
+        hasPrintedResult = true;
         printLine(
                 command.commandLine().getOut(),
                 json ? JsonDocuments.formatDocument(document) : text.get().stripTrailing());
+    }
+
+    /** With {@code --json}, gives a command that was refused or cut short before its result a document too. */
+    public void printMissingResult(String message) {
+        if (json && !hasPrintedResult) {
+            printResult(Map.of("message", message), () -> message);
+        }
     }
 
     /** Prints on stderr. */

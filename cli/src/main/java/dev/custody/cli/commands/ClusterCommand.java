@@ -72,6 +72,9 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
             recordExitCode(runCommand(cluster));
         } catch (IOException | RuntimeException failure) {
             recordExitCode(new ErrorReporter(command.commandLine().getErr()).reportFailure(failure));
+            if (recordedExitCode.get() == ExitCode.REFUSED || recordedExitCode.get() == ExitCode.INCOMPLETE) {
+                output.printMissingResult(ErrorReporter.describeFailure(failure));
+            }
         } finally {
             cluster.listRegionNames().stream()
                     .map(regionName -> cluster.getRegion(regionName).findStaleCacheWarning())

@@ -99,6 +99,17 @@ class BackupChangeCommandsTest {
     }
 
     @Test
+    void printsJsonDocumentForRefusalBeforeAnyJob() throws IOException {
+        cluster.setGroups(List.of(), List.of(createGroup(CustodyState.ACTIVE, 2)));
+
+        FakeCluster.Result result =
+                cluster.runCommand("backup restore --json --as-group orders --region north " + BACKUP_ID);
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
+        assertThat(result.parseJson().path("message").asText()).contains("orders");
+    }
+
+    @Test
     void deletesNothingThatOnlyOneRegionSelects() {
         answerJobs(cluster.south);
 
