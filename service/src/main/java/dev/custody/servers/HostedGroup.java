@@ -109,7 +109,8 @@ final class HostedGroup {
     void reconcileServers() {
         servers.values().forEach(HostedServer::reconcileState);
         servers.forEach((name, server) -> {
-            if (stopsGroup && server.isKilledOnRequest()) {
+            // A stop continues under any target, such as the one of a new primary that repeats an earlier stage.
+            if (stopsGroup && server.wasKilled()) {
                 killedServers.add(name);
             }
         });

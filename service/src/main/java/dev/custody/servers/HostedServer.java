@@ -186,8 +186,8 @@ final class HostedServer {
         return instance != null;
     }
 
-    boolean isKilledOnRequest() {
-        return isKilled && target instanceof Target.Stop;
+    boolean wasKilled() {
+        return isKilled;
     }
 
     boolean isStoppedOnRequest() {
@@ -376,9 +376,6 @@ final class HostedServer {
         }
         instance = null;
         killMillis = null;
-        if (!(target instanceof Target.Stop)) {
-            isKilled = false;
-        }
         if (isObsolete(current) || nowMillis - startMillis >= MAX_BACKOFF_MILLIS) {
             backoffMillis = MIN_BACKOFF_MILLIS;
         }

@@ -337,6 +337,41 @@ class ServerStopTest {
                 .endsWith(": app, db");
     }
 
+    @Test
+    void namesAServerThatIsKilledWhileANewPrimaryRepeatsAnEarlierStage() {
+        SimulatedNode primary = pair.findPrimary(north);
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        List<ServerSpec> servers = List.of(
+                new ServerSpec(
+                        "db",
+                        1,
+                        SimulatedHost.DRIVER_NAME,
+                        Map.of(),
+                        Map.of("north", hostNode.getName()),
+                        spec.listDisks()),
+                new ServerSpec(
+                        "app", 2, SimulatedHost.DRIVER_NAME, Map.of(), Map.of("north", primary.getName()), List.of()));
+        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, servers, null), false));
+        pair.awaitStatus(north, status -> status.runningServers().size() == 2);
+        host.ignoresStop = true;
+        hosts.values().forEach(candidate -> candidate.stopGrace = Duration.ofSeconds(10));
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        north.operator().submitJob(JobAction.RESYNC, false, north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runUntil(
+                "app has stopped",
+                () -> hosts.get(primary.getName()).listAdoptedInstances().isEmpty(),
+                Duration.ofMinutes(1));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(host.listAdoptedInstances()).hasSize(1);
+
+        primary.crash();
+        north.awaitJobs();
+
+        assertThat(north.operator().getLatestResult().message())
+                .contains("killed after stop_grace")
+                .endsWith(": db");
+    }
+
     private String createBackupAndFailBack() {
         pair.runJob(pair.south, JobAction.TAKEOVER);
         pair.runJob(north, JobAction.RESYNC);
