@@ -60,6 +60,23 @@ final class SpaceShortageTest {
     }
 
     @Test
+    void delaysAWriteInANewShortageAlthoughThePreviousWriteWasRefused() {
+        var disk = new ModelDisk(pair.north, PairFixture.GROUP_NAME, null, new byte[4096]);
+        fillVolumes();
+        assertThat(disk.tryWrite()).isEqualTo(DiskError.NO_SPACE);
+        pair.north.region().listNodes().forEach(SimulatedNode::freeVolume);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        fillVolumes();
+        CompletableFuture<Void> written = pair.startWrite(pair.north, 4096);
+        pair.scheduler.runFor(SHORT_SHORTAGE);
+        assertThat(written).isNotDone();
+
+        pair.north.region().listNodes().forEach(SimulatedNode::freeVolume);
+        pair.awaitWrite(written);
+    }
+
+    @Test
     void stopsReportingProtectionAsSoonAsTheStandbyIsFull() {
         pair.south.region().listNodes().forEach(SimulatedNode::fillVolume);
         pair.writeBytes(pair.north, 4096);

@@ -45,6 +45,9 @@ public final class DiskWriter {
     /** When a write first found no space; null once a later one has found enough. */
     private @Nullable Long shortageStartMillis;
 
+    /** When a write last found no space. A waiting write repeats that check, so a long gap means a new shortage. */
+    private long lastShortageMillis;
+
     public DiskWriter(PrimaryContext context, LagControl lag, GapGuard gaps) {
         this.context = context;
         this.lag = lag;
@@ -184,9 +187,10 @@ public final class DiskWriter {
 
     private boolean isWithinSpaceTimeout() {
         long nowMillis = context.getLoop().getMonotonicMillis();
-        if (shortageStartMillis == null) {
+        if (shortageStartMillis == null || nowMillis - lastShortageMillis > SPACE_TIMEOUT_MILLIS) {
             shortageStartMillis = nowMillis;
         }
+        lastShortageMillis = nowMillis;
         return nowMillis - shortageStartMillis < SPACE_TIMEOUT_MILLIS;
     }
 
