@@ -134,6 +134,36 @@ final class StrictPolicyTest {
     }
 
     @Test
+    void holdsWritesForAFullStandbyAfterATakeoverButNotDuringACut() {
+        startOutage(Outage.STANDBY_FULL);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        exceedObjective(pair.north);
+
+        CompletableFuture<Void> write = startHeldWrite();
+
+        pair.cutLink();
+        pair.awaitWrite(write);
+    }
+
+    @Test
+    void defaultPolicyHoldsWritesForAFullStandbyAfterARestartAndAShortCut() {
+        applyPolicy(RpoPolicy.ENFORCE);
+        startOutage(Outage.STANDBY_FULL);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.restartRegion(pair.north, _ -> {});
+        pair.cutLink();
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.link.healPartitions();
+
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+
+        startHeldWrite();
+    }
+
+    @Test
     void defaultPolicyKeepsWritingForAFullStandbyAfterACutThatPassedTheObjective() {
         applyPolicy(RpoPolicy.ENFORCE);
         startOutage(Outage.STANDBY_FULL);

@@ -164,8 +164,9 @@ public final class LagControl {
             return false;
         }
         if (isStandbyFull) {
-            // No delta can shorten the backlog, so a later start would only be closer to the RPO.
-            return mirror.measureMaxAgeMillis() <= spec.rpoMillis();
+            // No delta can shorten the backlog, so a later start would only be closer to the RPO. Nor can one
+            // replace an estimated age by a known one.
+            return mirror.measureAgeMillis() <= spec.rpoMillis();
         }
         long marginMillis = spec.rpoMillis()
                 / (mirror.getSender().hasJustCompletedTransfer()

@@ -329,6 +329,7 @@ public final class GroupState {
     public void apply(long index, GroupCommand command, LayerEditor editor) {
         CustodyRecord before = custody.current();
         long previousActiveSinceEpoch = custody.activeSinceEpoch();
+        boolean hadSplitBrainRisk = custody.splitBrainRisk();
         Layout previousLayout = chain.getLayout();
         applyCommand(index, command, editor);
         if (!Objects.equals(previousLayout, chain.getLayout())
@@ -336,7 +337,7 @@ public final class GroupState {
                 || command instanceof GroupCommand.KeepBranch) {
             recordGroupDeletion();
         }
-        if (strictPolicy.updateSuspension(command, this)) {
+        if (strictPolicy.updateSuspension(command, hadSplitBrainRisk, this)) {
             enforcing = false;
         }
         if (custody.activeSinceEpoch() != previousActiveSinceEpoch) {

@@ -15,12 +15,12 @@ final class StrictPolicy {
     }
 
     /** Follows a command that has been applied to {@code state}, and returns whether it suspends the policy. */
-    boolean updateSuspension(GroupCommand command, GroupState state) {
-        // The flag shows a takeover by the peer.
+    boolean updateSuspension(GroupCommand command, boolean hadSplitBrainRisk, GroupState state) {
+        // A new flag shows a takeover. Beside a full standby it stays set, and enforcement must be able to start again.
         boolean suspends = isConfigured(state)
                 && ((command instanceof GroupCommand.TakeOver takeOver && !takeOver.keepsEnforcement())
                         || state.isPaused()
-                        || state.getCustody().splitBrainRisk());
+                        || (state.getCustody().splitBrainRisk() && !(hadSplitBrainRisk && state.isEnforcing())));
         suspended = suspends || (suspended && !state.isEnforcing());
         return suspends;
     }
