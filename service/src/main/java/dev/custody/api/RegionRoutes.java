@@ -17,6 +17,7 @@ import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionIdentity;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.mirror.Snapshot;
 import dev.custody.model.Addresses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
@@ -241,13 +242,14 @@ final class RegionRoutes {
                 (double) remainingBytes / seeding.getFirst().linkBytesPerSecond());
     }
 
-    /** {@code standby_full} hides both states. A group without a snapshot in the standby has no age. */
+    /** {@code standby_full} hides both states. A restored group has an age even before its first snapshot has crossed. */
     private static boolean isSeedingOrCatchingUp(GroupReply.Status status) {
         if (status.protection() != Protection.STANDBY_FULL) {
             return status.protection() == Protection.SEEDING || status.protection() == Protection.CATCHING_UP;
         }
         return !status.splitBrainRisk()
                 && (status.ageSeconds() == null
+                        || Snapshot.INITIAL.id().equals(status.forkSnapshot())
                         || (status.rpoMillis() != null && status.ageSeconds() * 1000 > status.rpoMillis()));
     }
 

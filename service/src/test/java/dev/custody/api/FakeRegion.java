@@ -53,6 +53,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile GroupReply.PeerStatus peer;
         volatile boolean deleted;
         volatile Double ageSeconds = 0.0;
+        volatile UUID forkSnapshotId;
         volatile long divergedBytes;
         volatile long remainingBytes;
         volatile long nextDeltaBytes;
@@ -111,7 +112,7 @@ final class FakeRegion implements Region, GroupClient {
                 WriteRestriction.NONE,
                 group.divergedBytes,
                 group.divergedBytes,
-                null,
+                group.forkSnapshotId,
                 group.peer,
                 group.remainingBytes,
                 List.of(),

@@ -12,6 +12,7 @@ import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
 import dev.custody.control.RegionIdentity;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.mirror.Snapshot;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import dev.custody.model.Stall;
@@ -105,6 +106,17 @@ class RegionRoutesTest {
 
         assertThat(api.get("/v1/status", RegionStatus.class).seeding())
                 .isEqualTo(new RegionStatus.Seeding(2, 200, 200));
+    }
+
+    @Test
+    void countsNewlyRestoredGroupWithAFullStandbyAsSeeding() {
+        api.createGroups("restored");
+        api.region.getGroup("restored").protection = Protection.STANDBY_FULL;
+        api.region.getGroup("restored").forkSnapshotId = Snapshot.INITIAL.id();
+        api.region.getGroup("restored").divergedBytes = 100;
+
+        assertThat(api.get("/v1/status", RegionStatus.class).seeding())
+                .isEqualTo(new RegionStatus.Seeding(1, 100, 100));
     }
 
     @Test
