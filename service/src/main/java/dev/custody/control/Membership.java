@@ -14,17 +14,18 @@ import org.apache.zookeeper.data.Stat;
 record Membership(
         CuratorFramework curator,
         RegionCaches caches,
-        NodeRegistration registration,
+        Supplier<NodeRegistration> currentRegistration,
         LongSupplier availableBytes,
         Supplier<List<String>> unreachableNodes,
         LargeReplicas largeReplicas) {
-    /** Free space is published when it has changed by this fraction of the capacity, as every node reads each write. */
+    /** Free space and capacity are published when they have changed by this fraction of the capacity, as every node reads each write. */
     private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
 
     /** Writes what is missing or outdated. Call it after each connection, and periodically. */
     void publishNode() {
+        NodeRegistration registration = currentRegistration.get();
         String name = registration.name();
-        if (!registration.equals(caches.nodes().getValues().get(name))) {
+        if (isOutdated(registration)) {
             StoreClient.callStore(
                     () -> curator.create().orSetData().forPath(Znodes.NODES + "/" + name, CBOR.encode(registration)));
         }
@@ -34,15 +35,16 @@ record Membership(
         if (!deleteUnlessOwned(path)) {
             StoreClient.tryWrite(
                     () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
-        } else if (isOutdated(liveness)) {
+        } else if (isOutdated(liveness, registration)) {
             StoreClient.tryWrite(() -> curator.setData().forPath(path, CBOR.encode(liveness)));
         }
     }
 
     /** Withdraws the node's candidacies of earlier sessions, which would delay an election until they expire. */
     void deleteStaleCandidacies() {
+        String name = currentRegistration.get().name();
         caches.controllerCandidates().getValues().forEach((childName, nodeName) -> {
-            if (nodeName.equals(registration.name())) {
+            if (nodeName.equals(name)) {
                 deleteUnlessOwned(Znodes.CONTROLLER + "/" + childName);
             }
         });
@@ -64,7 +66,15 @@ record Membership(
         });
     }
 
-    private boolean isOutdated(Liveness current) {
+    private boolean isOutdated(NodeRegistration current) {
+        NodeRegistration published = caches.nodes().getValues().get(current.name());
+        return published == null
+                || !published.withCapacityBytes(current.capacityBytes()).equals(current)
+                || Math.abs(published.capacityBytes() - current.capacityBytes())
+                        > current.capacityBytes() * PUBLISHED_CHANGE_FRACTION;
+    }
+
+    private boolean isOutdated(Liveness current, NodeRegistration registration) {
         Liveness published = caches.liveNodes().getValues().get(registration.name());
         return published == null
                 || !published.unreachableNodes().equals(current.unreachableNodes())

@@ -14,4 +14,9 @@ public record NodeRegistration(
         @Stored("nodeAddress") String nodeAddress,
         @Stored("linkAddress") String linkAddress,
         @Stored("capacityBytes") long capacityBytes,
-        @Stored("driverNames") @Nullable List<String> driverNames) {}
+        @Stored("driverNames") @Nullable List<String> driverNames) {
+    NodeRegistration withCapacityBytes(long byteCount) {
+        return new NodeRegistration(
+                name, rack, storage, apiAddress, nbdAddress, nodeAddress, linkAddress, byteCount, driverNames);
+    }
+}

@@ -60,7 +60,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     public ZooKeeperRegion(
             String name,
             MemberSelector members,
-            NodeRegistration registration,
+            Supplier<NodeRegistration> currentRegistration,
             LongSupplier availableBytes,
             Consumer<Throwable> fatalHandler) {
         this.name = name;
@@ -70,9 +70,10 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         curator = StoreClient.createCurator(members);
         caches = RegionCaches.createCaches(curator, fatalHandler);
         pairing = new Pairing(curator, caches);
+        NodeRegistration registration = currentRegistration.get();
         largeReplicas = new LargeReplicas(registration.capacityBytes());
-        membership =
-                new Membership(curator, caches, registration, availableBytes, () -> unreachableNodes, largeReplicas);
+        membership = new Membership(
+                curator, caches, currentRegistration, availableBytes, () -> unreachableNodes, largeReplicas);
         fence = new RecoveryFence(curator, caches);
         groupCreator = new GroupCreator(curator, caches, fence, placementWorker);
         election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);

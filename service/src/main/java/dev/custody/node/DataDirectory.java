@@ -97,8 +97,12 @@ final class DataDirectory implements Closeable {
         return path.resolve("shard-" + shardIndex);
     }
 
-    long getCapacityBytes() throws IOException {
-        return FileVolume.measureCapacity(fileStore);
+    long getCapacityBytes() {
+        try {
+            return FileVolume.measureCapacity(fileStore);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read the capacity of " + path, exception);
+        }
     }
 
     long getAvailableBytes() {

@@ -89,14 +89,14 @@ public final class Node {
         ZooKeeperRegion region = new ZooKeeperRegion(
                 configuration.region(),
                 new MemberSelector(ensemble, nodeId.name()),
-                createRegistration(configuration, directory),
+                () -> createRegistration(configuration, directory),
                 directory::getAvailableBytes,
                 Node::haltProcess);
         JobStore jobStore = new ZooKeeperJobStore(region.getCurator());
         AuditTrail auditTrail = ZooKeeperAuditTrail.start(region.getCurator(), new Worker("audit", Node::haltProcess));
         var monitor = new LocalNodeMonitor(new MonitoredNode(
                 nodeId,
-                directory.getCapacityBytes(),
+                directory::getCapacityBytes,
                 directory::getAvailableBytes,
                 region,
                 ensembleAccess,
@@ -171,8 +171,7 @@ public final class Node {
                 .scheduleRepeatedly(ReserveFile.UPDATE_INTERVAL, reserveFile::updateAllocation);
     }
 
-    private static NodeRegistration createRegistration(NodeConfiguration configuration, DataDirectory directory)
-            throws IOException {
+    private static NodeRegistration createRegistration(NodeConfiguration configuration, DataDirectory directory) {
         return new NodeRegistration(
                 configuration.name(),
                 configuration.rack(),

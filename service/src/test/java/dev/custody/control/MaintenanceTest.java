@@ -159,6 +159,19 @@ class MaintenanceTest {
     }
 
     @Test
+    void publishesCapacityOfGrownVolume() throws InterruptedException {
+        ZooKeeperRegion node = region.startNode("n1");
+        long capacityBytes = 1L << 41;
+
+        region.setCapacityBytes(capacityBytes);
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(() -> assertThat(node.getCaches().listNodes())
+                        .extracting(NodeStatus::capacityBytes)
+                        .containsExactly(capacityBytes));
+    }
+
+    @Test
     void movesOldAndNewPlacementsIntoGenerationOfRegionRecovery() throws IOException, InterruptedException {
         ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
         Placement original = createLedGroup(node);

@@ -27,6 +27,7 @@ final class TestRegion implements Closeable {
     private final List<ZooKeeperRegion> nodes = new ArrayList<>();
     private final ShardLoops loops = new ShardLoops(failures::add);
     private final TestEnsemble ensemble;
+    private volatile long capacityBytes = CAPACITY_BYTES;
     private Duration repairDelay = Duration.ofHours(1);
 
     TestRegion(Path directory) throws IOException {
@@ -59,6 +60,10 @@ final class TestRegion implements Closeable {
         return startNode("north", nodeName, false);
     }
 
+    void setCapacityBytes(long byteCount) {
+        capacityBytes = byteCount;
+    }
+
     void setRepairDelay(Duration delay) {
         repairDelay = delay;
     }
@@ -79,8 +84,8 @@ final class TestRegion implements Closeable {
         ZooKeeperRegion node = new ZooKeeperRegion(
                 regionName,
                 new MemberSelector(ensemble.getEnsemble(), nodeName),
-                new NodeRegistration(
-                        nodeName, null, storage, address, address, address, address, CAPACITY_BYTES, List.of()),
+                () -> new NodeRegistration(
+                        nodeName, null, storage, address, address, address, address, capacityBytes, List.of()),
                 () -> CAPACITY_BYTES,
                 failures::add);
         nodes.add(node);

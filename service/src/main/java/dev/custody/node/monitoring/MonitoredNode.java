@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The parts of a node that monitoring reads. {@code tls} is null for a node without certificates. */
 public record MonitoredNode(
         NodeId id,
-        long capacityBytes,
+        LongSupplier capacityBytes,
         LongSupplier availableBytes,
         ZooKeeperRegion region,
         EnsembleAccess ensembleAccess,

@@ -50,7 +50,7 @@ final class NodeMetrics {
         registerGauge(
                 "storage.capacity.bytes",
                 "The used and the free space of the data directory's file system",
-                node::capacityBytes);
+                node.capacityBytes()::getAsLong);
         registerGauge(
                 "storage.available.bytes",
                 "The free space of the data directory's file system",
