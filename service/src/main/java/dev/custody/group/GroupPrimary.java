@@ -243,6 +243,9 @@ final class GroupPrimary implements PrimaryTicker.Primary {
 
             return;
         }
+        if (command instanceof GroupCommand.FillGap) {
+            divergence.handleWriteCommit();
+        }
         mirror.getSender().dropOutdatedTransfer();
         shard.ticker().requestAdvance(this);
     }

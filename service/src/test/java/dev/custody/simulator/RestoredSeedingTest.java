@@ -62,6 +62,19 @@ final class RestoredSeedingTest {
         assertThat(pair.north.awaitStatus(CLONE_NAME).divergedDataBytes()).isEqualTo(DATA_BYTES);
     }
 
+    @Test
+    void recountsDetailAfterCopyProgress() {
+        pair.cutLink();
+        restoreBelow(1);
+        pair.north.awaitDetail(CLONE_NAME);
+
+        pair.north.region().getNetwork().setDropFilter(_ -> false);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+
+        assertThat(pair.north.awaitDetail(CLONE_NAME).status().divergedDataBytes())
+                .isEqualTo(DATA_BYTES);
+    }
+
     private void restoreBelow(int endMib) {
         pair.north
                 .region()
