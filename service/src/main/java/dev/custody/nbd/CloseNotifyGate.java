@@ -1,8 +1,8 @@
 package dev.custody.nbd;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * Withholds the TLS record that follows DISC from the TLS handler. That record is the client's close_notify, on which
  * Netty's BoringSSL engine closes both directions, so the outstanding replies could not be sent.
  */
-final class CloseNotifyGate extends ChannelDuplexHandler {
+final class CloseNotifyGate extends ChannelInboundHandlerAdapter {
     /** Content type (1), version (2) and length (2), in TLS 1.2 and 1.3. */
     private static final int RECORD_HEADER_BYTES = 5;
 
@@ -24,7 +24,7 @@ final class CloseNotifyGate extends ChannelDuplexHandler {
     private int recordLength;
     private int remainingBodyBytes;
 
-    /** {@code hasFinalRequest} returns whether the plaintext delivered so far ends with DISC. */
+    /** {@code hasFinalRequest} returns whether the plaintext delivered so far contains DISC. */
     CloseNotifyGate(BooleanSupplier hasFinalRequest) {
         this.hasFinalRequest = hasFinalRequest;
     }
@@ -42,16 +42,6 @@ final class CloseNotifyGate extends ChannelDuplexHandler {
         withheldBuffers.add(bytes);
         if (!hasFinalRequest.getAsBoolean()) {
             deliverBuffers(context);
-        }
-    }
-
-    /** An unparsed payload can end with the bytes of DISC. The connection reads again once it has parsed them. */
-    @Override
-    public void read(ChannelHandlerContext context) {
-        context.read();
-        if (!withheldBuffers.isEmpty() && !hasFinalRequest.getAsBoolean()) {
-            deliverBuffers(context);
-            context.fireChannelReadComplete();
         }
     }
 

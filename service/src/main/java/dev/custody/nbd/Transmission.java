@@ -59,6 +59,12 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private Admission admission = Admission.NOT_REQUESTED;
     private long admissionExpiryMillis;
 
+    /** The offset of the first unparsed byte in the stream of requests. */
+    private long parsedBytes;
+
+    /** The offset of a header in the stream of requests. No earlier header is that of DISC. */
+    private long scannedBytes;
+
     /** Rises whenever input is parsed or a reply advances. */
     private long progressCount;
 
@@ -94,19 +100,31 @@ final class Transmission implements Phase, MemoryBudget.Client {
         if (draining) {
             return Step.PAUSE;
         }
-        return incompleteWrite == null ? parseHeader(input) : parsePayload(incompleteWrite, input);
+        int startIndex = input.readerIndex();
+        Step step = incompleteWrite == null ? parseHeader(input) : parsePayload(incompleteWrite, input);
+        parsedBytes += input.readerIndex() - startIndex;
+        return step;
     }
 
     /**
-     * A client that leaves without DISC may resend its requests on a new connection and then overwrite them, so those
-     * still waiting in {@code input} must never run.
+     * Follows the headers in {@code input}, because a payload can contain the bytes of DISC. A client that leaves without
+     * DISC has abandoned the requests that are still waiting there.
      */
     @Override
     public boolean hasFinalRequest(ByteBuf input) {
-        Request last = input.readableBytes() < Request.HEADER_BYTES
-                ? null
-                : Request.decodeHeader(input, input.writerIndex() - Request.HEADER_BYTES);
-        return draining || (last != null && last.command() == Protocol.CMD_DISC);
+        if (draining) {
+            return true;
+        }
+        long missingPayloadBytes = incompleteWrite == null ? 0 : incompleteWrite.length() - receivedPayloadBytes;
+        scannedBytes = Math.max(scannedBytes, parsedBytes + missingPayloadBytes);
+        while (scannedBytes - parsedBytes + Request.HEADER_BYTES <= input.readableBytes()) {
+            Request request = Request.decodeHeader(input, input.readerIndex() + (int) (scannedBytes - parsedBytes));
+            if (request == null || request.command() == Protocol.CMD_DISC) {
+                return request != null;
+            }
+            scannedBytes += Request.HEADER_BYTES + request.getPayloadBytes();
+        }
+        return false;
     }
 
     @Override

@@ -42,6 +42,25 @@ final class AbandonedConnectionTest {
     }
 
     @Test
+    void dropsAWaitingWriteWhosePayloadEndsWithTheBytesOfDisconnect() throws IOException {
+        byte[] payload = encodeRequest(Protocol.CMD_DISC, 0, 0, 0);
+        RawClient abandoned = server.attachClient(EXPORT_NAME, false);
+        assertThat(abandoned.writeData(payload.length, OLD_DATA)).isZero();
+        server.setStalled(true);
+
+        abandoned.sendBytes(
+                encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES),
+                encodeRequest(Protocol.CMD_WRITE, 0, 0, payload.length),
+                payload);
+        abandoned.socket.shutdownOutput();
+
+        assertThat(abandoned.isClosedByServer()).isTrue();
+        server.setStalled(false);
+        assertThat(server.attachClient(EXPORT_NAME, false).readData(0, payload.length))
+                .containsOnly(0);
+    }
+
+    @Test
     void rejectsAnOlderConnectionsWriteThatCompletesLater() throws IOException {
         RawClient abandoned = server.attachClient(EXPORT_NAME, false);
         abandoned.sendBytes(WRITE_HEADER, new byte[] {1});

@@ -10,7 +10,6 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 final class CloseNotifyGateTest {
@@ -18,12 +17,11 @@ final class CloseNotifyGateTest {
     private static final byte[] STREAM = RawClient.concatenateBytes(REQUESTS, encodeRecord(19));
 
     @Test
-    void withholdsOnlyTheLastRecordAtAnyReadSizeAndDeliversItOnDemand() {
+    void withholdsOnlyTheLastRecordAtAnyReadSize() {
         for (int readBytes = 1; readBytes <= STREAM.length; readBytes++) {
             var delivered = new ByteArrayOutputStream();
-            var finalRequestEndOffset = new AtomicInteger(REQUESTS.length);
             var channel = new EmbeddedChannel(
-                    new CloseNotifyGate(() -> delivered.size() == finalRequestEndOffset.get()),
+                    new CloseNotifyGate(() -> delivered.size() == REQUESTS.length),
                     new SimpleChannelInboundHandler<ByteBuf>() {
                         @Override
                         protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
@@ -36,10 +34,6 @@ final class CloseNotifyGateTest {
                         Unpooled.wrappedBuffer(STREAM, offset, Math.min(readBytes, STREAM.length - offset)));
             }
             assertThat(delivered.toByteArray()).as("readBytes=%d", readBytes).isEqualTo(REQUESTS);
-
-            finalRequestEndOffset.set(Integer.MAX_VALUE);
-            channel.read();
-            assertThat(delivered.toByteArray()).as("readBytes=%d", readBytes).isEqualTo(STREAM);
         }
     }
 

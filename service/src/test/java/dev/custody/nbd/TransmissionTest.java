@@ -163,6 +163,26 @@ final class TransmissionTest {
     }
 
     @Test
+    void finishesOutstandingRequestsAlthoughInputFollowsAnUnparsedDisconnect() throws IOException {
+        RawClient client = server.attachClient(EXPORT_NAME, false);
+        server.setStalled(true);
+
+        client.sendBytes(
+                encodeRequest(Protocol.CMD_READ, 0, 0, Blocks.MAX_REQUEST_BYTES),
+                encodeRequest(Protocol.CMD_FLUSH, 0, 0, 0),
+                encodeRequest(Protocol.CMD_DISC, 0, 0, 0),
+                new byte[1]);
+        client.socket.shutdownOutput();
+        await().during(Duration.ofMillis(200)).until(() -> server.countStalledCalls() == 1);
+        server.setStalled(false);
+
+        assertThat(client.readSimpleReply()).isZero();
+        client.input.skipNBytes(Blocks.MAX_REQUEST_BYTES);
+        assertThat(client.readSimpleReply()).isZero();
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
     void failsRequestsAndClosesAfterLosingCustody() throws IOException {
         RawClient writer = server.attachClient(EXPORT_NAME, false);
         RawClient idleSibling = server.attachClient(EXPORT_NAME, false);
