@@ -25,5 +25,7 @@
 - **Open.** Groups have no order among each other. With 40 healthy groups of one shard, each repeating requests of 4 KiB to 8 MiB on six connections, those of 8 MiB waited
   for up to the whole run of 30 s, before and after the third fix. That fix raised the p99 of the 4 MiB requests from 4 or 5 s to 9 or 11 s (two runs each, on a shared machine).
   Not tried: letting the oldest request go first if only recent admissions keep it out. `MemoryBudgetTest.servesALargeRequestWhileManyGroupsRepeatSmallerOnes` is expected to fail.
+  Considered, but not built: giving the shard's oldest waiter all released memory. If stalled groups hold what it lacks, it would block every healthy group for
+  as long as the stall lasts, which is worse. Avoiding that needs the age of every holder and a timeout of the priority, and the waiter's own group may be held.
 - **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`;
   `keepsHalfOfTheFreeMemoryUntilAdmittedRequestsAreOverdue`; `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.

@@ -1,7 +1,5 @@
 package dev.custody.nbd;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,8 +53,8 @@ final class MemoryBudget {
 
     private final Map<UUID, Long> bypassBytesByGroup = new HashMap<>();
 
-    /** The refused clients that hold nothing, in order of arrival, with the size of their requests. */
-    private final Map<UUID, Map<Client, Long>> waitersByGroup = new HashMap<>();
+    /** No queue is empty. */
+    private final Map<UUID, WaiterQueue> waitersByGroup = new HashMap<>();
 
     private final RecentAdmissions recentAdmissions = new RecentAdmissions();
 
@@ -82,9 +80,7 @@ final class MemoryBudget {
             }
         } else if ((nextWaiter != null && !nextWaiter.equals(client)) || !fitsFirstRequest(groupId, byteCount)) {
             if (!fitsBypass(groupId, byteCount)) {
-                waitersByGroup
-                        .computeIfAbsent(groupId, _ -> new LinkedHashMap<>())
-                        .put(client, byteCount);
+                waitersByGroup.computeIfAbsent(groupId, _ -> new WaiterQueue()).addWaiter(client, byteCount);
                 return false;
             }
             bypassingClients.add(client);
@@ -113,7 +109,7 @@ final class MemoryBudget {
 
     void cancelRetry(Client client) {
         waitersByGroup.computeIfPresent(client.getGroupId(), (_, waiters) -> {
-            waiters.remove(client);
+            waiters.removeWaiter(client);
             return waiters.isEmpty() ? null : waiters;
         });
         wakeNextWaiter(client.getGroupId());
@@ -123,7 +119,7 @@ final class MemoryBudget {
     void evictStalledClients() {
         boolean isShardExhausted = waitersByGroup.entrySet().stream()
                 .anyMatch(entry ->
-                        entry.getValue().values().stream().anyMatch(size -> !fitsEmptyGroup(entry.getKey(), size)));
+                        !fitsEmptyGroup(entry.getKey(), entry.getValue().getMaxRequestBytes()));
         heldBytesByClient.keySet().stream()
                 .filter(holder -> isShardExhausted || waitersByGroup.containsKey(holder.getGroupId()))
                 .toList()
@@ -148,29 +144,25 @@ final class MemoryBudget {
     }
 
     void wakeNextWaiter(UUID groupId) {
+        WaiterQueue waiters = waitersByGroup.get(groupId);
+        if (waiters == null) {
+            return;
+        }
         Client waiter = findNextWaiter(groupId);
-        if (waiter != null
-                && fitsFirstRequest(groupId, requireNonNull(getWaiters(groupId).get(waiter)))) {
+        if (waiter != null && fitsFirstRequest(groupId, waiters.getRequestBytes(waiter))) {
             waiter.scheduleRetry();
         }
-        getWaiters(groupId).entrySet().stream()
-                .filter(entry -> !entry.getKey().isAwaitingAdmission() && fitsBypass(groupId, entry.getValue()))
-                .findFirst()
-                .ifPresent(entry -> entry.getKey().scheduleRetry());
+        Client bypassingWaiter =
+                waiters.findFirstWaiter(size -> fitsBypass(groupId, size), client -> !client.isAwaitingAdmission());
+        if (bypassingWaiter != null) {
+            bypassingWaiter.scheduleRetry();
+        }
     }
 
     /** A request that other groups leave no room for has no turn, because those groups may be stalled. */
     private @Nullable Client findNextWaiter(UUID groupId) {
-        for (Map.Entry<Client, Long> waiter : getWaiters(groupId).entrySet()) {
-            if (fitsEmptyGroup(groupId, waiter.getValue())) {
-                return waiter.getKey();
-            }
-        }
-        return null;
-    }
-
-    private Map<Client, Long> getWaiters(UUID groupId) {
-        return waitersByGroup.getOrDefault(groupId, Map.of());
+        WaiterQueue waiters = waitersByGroup.get(groupId);
+        return waiters == null ? null : waiters.findFirstWaiter(size -> fitsEmptyGroup(groupId, size), _ -> true);
     }
 
     private boolean fitsFirstRequest(UUID groupId, long byteCount) {

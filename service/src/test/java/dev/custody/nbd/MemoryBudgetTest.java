@@ -24,6 +24,7 @@ final class MemoryBudgetTest {
     private static final class RecordingClient implements MemoryBudget.Client {
         int retryCount;
         int stallCheckCount;
+        int admissionCheckCount;
         boolean isAwaitingAdmission;
         UUID groupId = UUID.randomUUID();
 
@@ -39,6 +40,7 @@ final class MemoryBudgetTest {
 
         @Override
         public boolean isAwaitingAdmission() {
+            admissionCheckCount++;
             return isAwaitingAdmission;
         }
 
@@ -239,6 +241,26 @@ final class MemoryBudgetTest {
         budget.releaseBytes(clients.get(1), 5 * MIB);
 
         assertThat(clients.get(3).retryCount).isPositive();
+    }
+
+    @Test
+    void visitsNoWaiterOfAFullGroupForAnotherGroupsRequest() {
+        UUID stalledGroupId = UUID.randomUUID();
+        List<RecordingClient> stalledClients =
+                Stream.generate(RecordingClient::new).limit(2_000).toList();
+        for (RecordingClient client : stalledClients) {
+            client.groupId = stalledGroupId;
+            budget.tryReserve(client, MIB);
+        }
+
+        assertThat(budget.tryReserve(clients.getFirst(), MIB)).isTrue();
+        budget.releaseBytes(clients.getFirst(), MIB);
+        budget.cancelRetry(stalledClients.getLast());
+
+        assertThat(stalledClients.stream()
+                        .mapToInt(client -> client.admissionCheckCount)
+                        .sum())
+                .isZero();
     }
 
     @Test
