@@ -12,6 +12,6 @@
 
 **Cost.** Up to 32 system calls per MiB written in place of one.
 
-**Limit.** Netty reads the whole socket buffer once a client has shut down its output. If that input ends with `DISC`, it is kept until its requests have run.
+**Limit.** Netty reads the whole socket buffer once a client has shut down its output. That input has [a limit of its own](half-closed-connections-exhaust-direct-memory.md).
 
 **Test.** `ReceiveBufferTest`: 48 connections to a stalled group kept 35 MiB before, and now keep under 3 MiB.

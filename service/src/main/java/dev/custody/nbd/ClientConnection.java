@@ -1,5 +1,6 @@
 package dev.custody.nbd;
 
+import dev.custody.runtime.HalfCloseFilter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -35,6 +36,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean inputEnded;
     private boolean hasReceivedDisconnect;
 
+    /** Null during the negotiation, in which a half-close ends the connection. */
+    private @Nullable HalfClosedInput halfClosedInput;
+
+    /** This connection's part of {@link #halfClosedInput}. */
+    private int halfClosedBytes;
+
     /** Completes when no more requests or replies can pass. The socket may stay open for a while. */
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
@@ -43,6 +50,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         channel.config()
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 8 << 10, MAX_READ_BYTES)
                         .maxMessagesPerRead(MAX_READ_COUNT_PER_TURN));
+        channel.attr(HalfCloseFilter.MAY_DRAIN_SOCKET)
+                .set(() -> halfClosedInput == null || halfClosedInput.isBelowLimit());
         clientAddress = channel.remoteAddress() instanceof InetSocketAddress address
                 ? NetUtil.toSocketAddressString(address)
                 : "local";
@@ -55,6 +64,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     Channel getChannel() {
         return channel;
+    }
+
+    /** Call it on the shard's loop, once the channel has moved there. */
+    void setHalfClosedInput(HalfClosedInput halfClosedInput) {
+        this.halfClosedInput = halfClosedInput;
     }
 
     /** {@code listener} learns whether the client sent DISC. Any other end may be a proxy's, and the client may reconnect. */
@@ -128,7 +142,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
             inputEnded = true;
-            if (!hasFinalRequest()) {
+            if (hasFinalRequest()) {
+                setHalfClosedBytes(input.capacity());
+            } else {
                 channel.close();
             }
         }
@@ -154,5 +170,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private void releaseInput() {
         input.release();
         input = Unpooled.EMPTY_BUFFER;
+        setHalfClosedBytes(0);
+    }
+
+    private void setHalfClosedBytes(int byteCount) {
+        if (halfClosedInput != null) {
+            halfClosedInput.addBytes(byteCount - halfClosedBytes);
+            halfClosedBytes = byteCount;
+        }
     }
 }

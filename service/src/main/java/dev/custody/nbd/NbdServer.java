@@ -36,7 +36,8 @@ public final class NbdServer {
         this.loops = loops;
         this.clientTimeout = clientTimeout;
         shards = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> new ShardEndpoint(loops.getLoop(index), gateways.get(index), new MemoryBudget()))
+                .mapToObj(index -> new ShardEndpoint(
+                        loops.getLoop(index), gateways.get(index), new MemoryBudget(), new HalfClosedInput()))
                 .toList();
     }
 

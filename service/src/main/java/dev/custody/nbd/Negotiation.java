@@ -279,6 +279,7 @@ final class Negotiation implements Phase {
                 shard.loop().execute(hasReceivedDisconnect ? handle::closeHandle : handle::abortHandle));
         channel.closeFuture().addListener(_ -> shard.loop().execute(connection::recordEnd));
         shard.loop().adoptChannel(channel, () -> {
+            connection.setHalfClosedInput(shard.halfClosedInput());
             channel.writeAndFlush(answer);
             new Transmission(connection, shard, handle, features).startPhase();
         });

@@ -8,6 +8,7 @@ import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollIoOps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Netty's epoll handler, except that a socket stays in the epoll set while it waits for no event.
@@ -22,11 +23,17 @@ record PersistentEpollHandler(IoHandler delegate) implements IoHandler {
         return executor -> new PersistentEpollHandler(epoll.newHandler(executor));
     }
 
-    private record Registration(IoRegistration delegate) implements IoRegistration {
-        /** EPOLLET alone selects no event, and reports a hang-up only once. */
+    /** EPOLLET alone selects no event, and reports a hang-up only once. */
+    static long submitOperations(IoRegistration registration, IoOps operations) {
+        return registration.submit(EpollIoOps.NONE.equals(operations) ? EpollIoOps.EPOLLET : operations);
+    }
+
+    private record Registration(
+            IoRegistration delegate, @Nullable HalfCloseFilter filter) implements IoRegistration {
         @Override
         public long submit(IoOps operations) {
-            return delegate.submit(EpollIoOps.NONE.equals(operations) ? EpollIoOps.EPOLLET : operations);
+            return submitOperations(
+                    delegate, filter == null ? operations : filter.filterOperations((EpollIoOps) operations));
         }
 
         @Override
@@ -48,7 +55,8 @@ record PersistentEpollHandler(IoHandler delegate) implements IoHandler {
 
     @Override
     public IoRegistration register(IoHandle handle) throws Exception {
-        return new Registration(delegate.register(handle));
+        HalfCloseFilter filter = HalfCloseFilter.wrapHandle(handle);
+        return new Registration(delegate.register(filter == null ? handle : filter), filter);
     }
 
     @Override
