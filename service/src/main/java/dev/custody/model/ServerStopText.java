@@ -8,6 +8,10 @@ public final class ServerStopText {
     public static final String UNSTOPPED_PREFIX = "fenced but not stopped: ";
     public static final String KILLED_PREFIX = "killed after stop_grace, without any writes still cached: ";
 
+    /** For an attempt that ended before its log record. A stop is not logged, so a new primary cannot tell whether one had begun. */
+    public static final String ABORTED_EFFECT =
+            "it changed no custody or data. Any servers that it had begun to stop restart, unless the peer has newer custody";
+
     private ServerStopText() {}
 
     /** Returns {@code message} from its first such clause on, or null if it has none. */

@@ -224,6 +224,98 @@ class ServerStopTest {
     }
 
     @Test
+    void failoverThatIsInterruptedWhileServersStopReportsTheirRestart() {
+        startServer();
+        ServerInstance original = host.listAdoptedInstances().getFirst();
+        host.ignoresStop = true;
+        north.operator().submitJob(JobAction.FAILOVER, false, north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        pair.findPrimary(north).crash();
+        north.awaitJobs();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        CommandResult result = north.operator().getLatestResult();
+        assertThat(host.listAdoptedInstances()).hasSize(1).doesNotContain(original);
+        assertThat(result.outcome()).isEqualTo(Outcome.INTERRUPTED);
+        assertThat(result.message()).contains("servers that it had begun to stop restart");
+    }
+
+    @Test
+    void failoverThatIsRefusedAfterItsStopNamesTheStopAndTheKill() {
+        startServer();
+        host.ignoresStop = true;
+        north.operator().submitJob(JobAction.FAILOVER, false, north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        pair.south.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE);
+        north.awaitJobs();
+
+        CommandResult result = north.operator().getLatestResult();
+        assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(result.message())
+                .contains("stay stopped", "killed after stop_grace")
+                .endsWith(": db");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void abortedFailoverNamesTheServerThatItKilled(boolean losesPrimary) {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        Map<String, String> hostsByRegion = Map.of("north", hostNode.getName());
+        List<ServerSpec> servers = List.of(
+                new ServerSpec("db", 1, SimulatedHost.DRIVER_NAME, Map.of(), hostsByRegion, spec.listDisks()),
+                new ServerSpec("app", 2, SimulatedHost.DRIVER_NAME, Map.of(), hostsByRegion, List.of()));
+        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, servers, null), false));
+        var status = pair.awaitStatus(
+                north,
+                current -> current.runningServers().size() == 2
+                        && current.serversNotRunning().isEmpty());
+        host.ignoresStop = true;
+        north.operator().submitJob(JobAction.FAILOVER, false, status);
+        pair.scheduler.runUntil(
+                "app is killed", () -> host.listAdoptedInstances().size() == 1, Duration.ofMinutes(1));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        String requestId = north.operator().listJobs().getLast().definition().requestId();
+        if (losesPrimary) {
+            // The servers restart before the new primary hears of the attempt.
+            north.region()
+                    .getNetwork()
+                    .setDropFilter(message -> message instanceof GroupMessage.Call call
+                            && (call.request() instanceof GroupRequest.Change
+                                    || call.request() instanceof GroupRequest.AbortAttempt));
+            pair.findPrimary(north).crash();
+            pair.scheduler.runFor(Duration.ofSeconds(30));
+            assertThat(host.listAdoptedInstances()).hasSize(2);
+            north.region().getNetwork().setDropFilter(_ -> false);
+        }
+
+        CommandResult result = north.awaitReply(
+                        GROUP_NAME,
+                        new GroupRequest.AbortAttempt(
+                                requestId, JobAction.FAILOVER, 1, status.requestRecordCount(), JobTarget.NONE))
+                .result();
+
+        assertThat(result.outcome()).isEqualTo(Outcome.INTERRUPTED);
+        assertThat(result.message()).contains("killed after stop_grace").endsWith(": app");
+    }
+
+    @Test
+    void restoreThatIsRefusedForClientsNamesTheServerThatItKilled() {
+        String backupId = createBackupAndFailBack();
+        startServer();
+        host.ignoresStop = true;
+        String requestId = BackupFixture.startJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        north.region().getNetwork().setDropFilter(GroupMessage.ClientsAnswer.class::isInstance);
+
+        CommandResult result = BackupFixture.awaitResult(north, requestId);
+        assertThat(result.reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        assertThat(result.message()).contains("killed after stop_grace").endsWith(": db");
+    }
+
+    @Test
     void releaseOutlastsAStopGraceOfElevenMinutes() {
         startServer();
         host.ignoresStop = true;

@@ -2,6 +2,7 @@ package dev.custody.control.jobs;
 
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
+import dev.custody.model.ServerStopText;
 
 /**
  * The state of one group in a job. The transitions are QUEUED to RUNNING to a result, QUEUED to CANCELLED, and from a
@@ -57,8 +58,7 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
         checkOutcome(Outcome.RUNNING);
         CommandResult merged = cancelRequested && answer.outcome() == Outcome.INTERRUPTED
                 ? replaceOutcome(
-                        Outcome.CANCELLED,
-                        "cancelled before its point of no return; nothing was changed, except that servers which had begun to stop restart")
+                        Outcome.CANCELLED, "cancelled before its point of no return; " + describeEffect(answer))
                 : new CommandResult(
                         answer.outcome(),
                         answer.reason(),
@@ -83,7 +83,10 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
                         0,
                         0,
                         false,
-                        replaceOutcome(Outcome.CANCELLED, "cancelled while queued; nothing was changed"));
+                        replaceOutcome(
+                                Outcome.CANCELLED,
+                                "cancelled while queued; "
+                                        + (attempt == 1 ? "nothing was changed" : ServerStopText.ABORTED_EFFECT)));
             case RUNNING -> new GroupProgress(attempt, generation, term, true, result);
             default ->
                 endsRetries && isRetryable()
@@ -102,8 +105,15 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
     private CommandResult cancelRetry(CommandResult retryable) {
         return replaceOutcome(
                 Outcome.CANCELLED,
-                "cancelled after its attempt was %s; nothing was changed"
-                        .formatted(retryable.outcome() == Outcome.REFUSED ? "refused" : "interrupted"));
+                "cancelled after its attempt was %s; %s"
+                        .formatted(
+                                retryable.outcome() == Outcome.REFUSED ? "refused" : "interrupted",
+                                describeEffect(retryable)));
+    }
+
+    private static String describeEffect(CommandResult aborted) {
+        String clauses = ServerStopText.findClauses(aborted.message());
+        return ServerStopText.ABORTED_EFFECT + (clauses == null ? "" : "; " + clauses);
     }
 
     private CommandResult replaceOutcome(Outcome outcome, String message) {

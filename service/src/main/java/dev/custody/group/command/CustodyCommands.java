@@ -86,7 +86,8 @@ public final class CustodyCommands {
             return;
         }
         Consumer<StopResult> logRelease = unstoppedServers -> {
-            if (isReleaseAllowed(run)) {
+            if (!run.answerIfClosed()
+                    && !run.refuseIfPresent(servers.addStopEffects(run, checkRelease(run), unstoppedServers), null)) {
                 long epoch = getCustody().current().epoch();
                 run.finish(
                         CommandResults.createRunning(
@@ -165,7 +166,9 @@ public final class CustodyCommands {
                     "",
                     context.getLoop().getWallClockMillis(),
                     CommandResults.createInterrupted(
-                            request.requestId(), getCustody().current().epoch()))));
+                            request.requestId(),
+                            getCustody().current().epoch(),
+                            context.takeKilledServers(request.action())))));
         }
         answerFromTable(request.requestId(), respond);
     }
@@ -189,9 +192,11 @@ public final class CustodyCommands {
     }
 
     private boolean isReleaseAllowed(AttemptRun run) {
-        return !run.answerIfClosed()
-                && !run.refuseIfPresent(
-                        new ChangeRules(context).checkOwnership(run.attempt().expectedEpoch()), null);
+        return !run.answerIfClosed() && !run.refuseIfPresent(checkRelease(run), null);
+    }
+
+    private @Nullable Refusal checkRelease(AttemptRun run) {
+        return new ChangeRules(context).checkOwnership(run.attempt().expectedEpoch());
     }
 
     private boolean isStandDownAllowedLocally(AttemptRun run, GroupRequest.StandDown request) {

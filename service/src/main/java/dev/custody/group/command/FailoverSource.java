@@ -89,7 +89,13 @@ public final class FailoverSource {
         long startMillis = context.getLoop().getMonotonicMillis();
         servers.stopServers(run, unstoppedServers -> {
             // A refusal now restarts the servers, which is better than a release that the peer cannot follow.
-            if (isOwner(run) && !run.refuseIfPresent(checkPeer(mirror.isPeerReachable()), null)) {
+            Refusal refusal = new ChangeRules(context)
+                    .checkUnflaggedOwnership(run.attempt().expectedEpoch());
+            if (refusal == null) {
+                refusal = checkPeer(mirror.isPeerReachable());
+            }
+            if (!run.answerIfClosed()
+                    && !run.refuseIfPresent(servers.addStopEffects(run, refusal, unstoppedServers), null)) {
                 logRelease(run, unstoppedServers, context.getLoop().getMonotonicMillis() - startMillis);
             }
         });

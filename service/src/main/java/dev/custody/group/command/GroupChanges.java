@@ -1,6 +1,7 @@
 package dev.custody.group.command;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.function.UnaryOperator.identity;
 
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +101,11 @@ public final class GroupChanges {
                         target.allowUnreachablePeer(),
                         check,
                         hasPeerAnswered -> runWithoutUnmanagedClients(
-                                run, force, check, () -> restoreInPlace(run, backup, force, check, hasPeerAnswered)));
+                                run,
+                                force,
+                                check,
+                                identity(),
+                                () -> restoreInPlace(run, backup, force, check, hasPeerAnswered)));
             }
             case RESTORE_AS_GROUP -> {
                 if (isAllowed(run, () -> rules.checkBackupHasDisks(getBackup(target)))) {
@@ -164,7 +170,7 @@ public final class GroupChanges {
                 run,
                 true,
                 check,
-                _ -> runWithoutUnmanagedClients(run, force, check, () -> {
+                _ -> runWithoutUnmanagedClients(run, force, check, identity(), () -> {
                     if (isAllowed(run, check)) {
                         run.finish(
                                 createDone("backup %s is copied from %s, and then restored"
@@ -310,25 +316,29 @@ public final class GroupChanges {
             boolean force,
             Supplier<@Nullable Refusal> check,
             boolean hasPeerAnswered) {
-        Supplier<@Nullable Refusal> checkAfterStop = () -> addStoppedServers(run, check.get());
-        runWithStoppedServers(
-                run,
-                check,
-                unstoppedServers -> runWithoutUnmanagedClients(run, force, checkAfterStop, () -> {
-                    if (!hasPeerAnswered || run.attempt().dryRun()) {
+        runWithStoppedServers(run, check, unstoppedServers -> {
+            UnaryOperator<Refusal> addStopEffects =
+                    refusal -> requireNonNull(servers.addStopEffects(run, refusal, unstoppedServers));
+            Supplier<@Nullable Refusal> checkAfterStop =
+                    () -> servers.addStopEffects(run, check.get(), unstoppedServers);
+            runWithoutUnmanagedClients(run, force, checkAfterStop, addStopEffects, () -> {
+                if (!hasPeerAnswered || run.attempt().dryRun()) {
+                    logRestore(run, backup, unstoppedServers);
+                    return;
+                }
+                runningFinalPeerCheckCount++;
+                mirror.awaitFreshReport(null, report -> {
+                    runningFinalPeerCheckCount--;
+                    if (isAllowed(run, checkAfterStop)
+                            && isAllowed(
+                                    run,
+                                    () -> servers.addStopEffects(
+                                            run, rules.checkRestoreAgainstPeer(report), unstoppedServers))) {
                         logRestore(run, backup, unstoppedServers);
-                        return;
                     }
-                    runningFinalPeerCheckCount++;
-                    mirror.awaitFreshReport(null, report -> {
-                        runningFinalPeerCheckCount--;
-                        if (isAllowed(run, checkAfterStop)
-                                && isAllowed(
-                                        run, () -> addStoppedServers(run, rules.checkRestoreAgainstPeer(report)))) {
-                            logRestore(run, backup, unstoppedServers);
-                        }
-                    });
-                }));
+                });
+            });
+        });
     }
 
     private void logRestore(AttemptRun run, StoredBackup backup, StopResult unstoppedServers) {
@@ -363,12 +373,17 @@ public final class GroupChanges {
     }
 
     private void runWithoutUnmanagedClients(
-            AttemptRun run, boolean force, Supplier<@Nullable Refusal> check, Runnable change) {
+            AttemptRun run,
+            boolean force,
+            Supplier<@Nullable Refusal> check,
+            UnaryOperator<Refusal> extendRefusal,
+            Runnable change) {
         if (force) {
             change.run();
         } else if (isAllowed(run, check)) {
             clientCheck.checkClients(refusal -> {
-                if (isAllowed(run, check) && isAllowed(run, () -> refusal)) {
+                if (isAllowed(run, check)
+                        && isAllowed(run, () -> refusal == null ? null : extendRefusal.apply(refusal))) {
                     change.run();
                 }
             });
@@ -385,25 +400,10 @@ public final class GroupChanges {
             return;
         }
         context.publish(() -> servers.stopServers(run, unstoppedServers -> {
-            if (isAllowed(run, () -> addStoppedServers(run, check.get()))) {
+            if (isAllowed(run, () -> servers.addStopEffects(run, check.get(), unstoppedServers))) {
                 change.accept(unstoppedServers);
             }
         }));
-    }
-
-    /** A side that the peer has superseded starts no server, so a refusal after the stop cannot undo it, and says so. */
-    private @Nullable Refusal addStoppedServers(AttemptRun run, @Nullable Refusal refusal) {
-        if (refusal == null
-                || run.attempt().dryRun()
-                || !servers.hasManagedServers()
-                || context.getProposed().getCustody().getPeerEpoch() <= getEpoch()) {
-            return refusal;
-        }
-        return context.getRules()
-                .refuse(
-                        refusal.reason(),
-                        "the managed servers in {local} have been stopped, and stay stopped while {peer} holds newer custody; "
-                                + refusal.message());
     }
 
     /**

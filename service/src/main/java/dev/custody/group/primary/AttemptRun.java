@@ -41,7 +41,10 @@ public record AttemptRun(
         } else if (context.getProposed().getRequests().hasExpired(attempt.requestId(), attempt.requestRecordCount())) {
             publishResult(CommandResults.createExpired(attempt.requestId(), getEpoch()));
         } else if (!context.continuesTerm(attempt.term())) {
-            finish(CommandResults.createInterrupted(attempt.requestId(), getEpoch()), GroupCommand.CloseAttempt::new);
+            finish(
+                    CommandResults.createInterrupted(
+                            attempt.requestId(), getEpoch(), context.takeKilledServers(action)),
+                    GroupCommand.CloseAttempt::new);
         } else {
             return false;
         }

@@ -42,14 +42,19 @@ public final class CommandResults {
         return new CommandResult(Outcome.FAILED, null, message, epoch, null, null);
     }
 
-    public static CommandResult createInterrupted(String requestId, long epoch) {
-        String message = "interrupted before anything changed. Next: repeat the command with --request-id " + requestId;
+    public static CommandResult createInterrupted(String requestId, long epoch, List<String> killedNames) {
+        String message = "interrupted; %s. Next: repeat the command with --request-id %s%s"
+                .formatted(ServerStopText.ABORTED_EFFECT, requestId, describeKilled(killedNames));
         return new CommandResult(Outcome.INTERRUPTED, null, message, epoch, null, null);
+    }
+
+    static String describeKilled(List<String> killedNames) {
+        return describeServers(ServerStopText.KILLED_PREFIX, killedNames);
     }
 
     public static String describeUnstopped(StopResult result) {
         return describeServers(ServerStopText.UNSTOPPED_PREFIX, result.unstoppedNames())
-                + describeServers(ServerStopText.KILLED_PREFIX, result.killedNames());
+                + describeKilled(result.killedNames());
     }
 
     private static String describeServers(String prefix, List<String> serverNames) {

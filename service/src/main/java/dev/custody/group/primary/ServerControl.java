@@ -1,5 +1,6 @@
 package dev.custody.group.primary;
 
+import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.ServerSupervisor.Goal;
 import dev.custody.mirror.Layout;
@@ -39,6 +40,9 @@ public final class ServerControl {
         this.supervisor = supervisor;
         this.initialEpoch = context.getCommitted().getCustody().current().epoch();
         this.peerWaitEndMillis = context.getLoop().getMonotonicMillis() + PEER_WAIT_MILLIS;
+        if (allowsServers(context.getProposed().getCustody())) {
+            context.setInheritedKills(context.getProposed().getOwners().listKilledServers());
+        }
     }
 
     /** Stops the servers, including those that the spec no longer manages. If none can be running, it calls back at once. */
@@ -55,6 +59,7 @@ public final class ServerControl {
             callback.accept(StopResult.CLEAN);
             return;
         }
+        context.setInheritedKills(List.of());
         stopRequests.add(new StopRequest(run, callback));
         if (stopRequests.size() == 1) {
             issueOrder(new Order(Goal.STOPPED, 0, servers, context.getHomeNode()));
@@ -114,6 +119,22 @@ public final class ServerControl {
 
     public boolean hasManagedServers() {
         return !listManagedServers().isEmpty();
+    }
+
+    /** Adds what a refusal after a stop cannot undo: a kill, and the stop itself on a side that the peer has superseded. */
+    public @Nullable Refusal addStopEffects(AttemptRun run, @Nullable Refusal refusal, StopResult result) {
+        if (refusal == null || run.attempt().dryRun()) {
+            return refusal;
+        }
+        RegionCustody custody = context.getProposed().getCustody();
+        String prefix = hasManagedServers()
+                        && custody.getPeerEpoch() > custody.current().epoch()
+                ? "the managed servers in {local} have been stopped, and stay stopped while {peer} holds newer custody; "
+                : "";
+        return context.getRules()
+                .refuse(
+                        refusal.reason(),
+                        prefix + refusal.message() + CommandResults.describeKilled(result.killedNames()));
     }
 
     public void stop() {

@@ -3,6 +3,7 @@ package dev.custody.control.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.custody.group.primary.CommandResults;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -59,6 +60,30 @@ class JobSubmitterTest {
         completeFirstGroup(outcome, reason);
 
         assertThat(simulation.submitJob(2).groups().getFirst().getOutcome()).isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    void cancellationAfterAnInterruptedAttemptDoesNotDenyItsStop() {
+        simulation.submitJob(1);
+        GroupProgress interrupted =
+                completeFirstGroup(Outcome.INTERRUPTED, null).groups().getFirst();
+
+        assertThat(List.of(interrupted, interrupted.applyRetry(2)))
+                .allSatisfy(group -> assertThat(group.applyCancel(true).result().message())
+                        .contains("servers that it had begun to stop restart"));
+    }
+
+    @Test
+    void cancellationKeepsTheNamesOfKilledServers() {
+        GroupProgress running = simulation.submitJob(1).groups().getFirst().applyDispatch(0, 1);
+        CommandResult answer = CommandResults.createInterrupted("request", 3, List.of("db"));
+
+        assertThat(List.of(
+                        running.applyCancel(true).applyCompletion(answer),
+                        running.applyCompletion(answer).applyCancel(true)))
+                .allSatisfy(group -> assertThat(group.result().message())
+                        .startsWith("cancelled")
+                        .endsWith(": db"));
     }
 
     @Test
