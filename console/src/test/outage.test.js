@@ -50,7 +50,12 @@ testPage('shows a lost ZooKeeper member, and no cached state once the quorum is 
   // The tab stays on the last node, whose cache still lists south-2 as up.
   await page.route(`${cluster.listNodes('south')[1].api_url}/**`, (route) => route.abort());
   await cluster.killNodes('south-3');
-  await waitForText(page, '2 of 3 nodes up');
+  let overviewText = '';
+  while (!overviewText.includes('2 of 3 nodes up')) {
+    await waitForText(page, '2 of 3 nodes up');
+    overviewText = await page.locator('main').innerText();
+  }
+  assert.match(overviewText, /ZooKeeper members serving in south: .*south-3 is unreachable/);
   // If south-3 was the leader, the other members elect first.
   await waitForText(page, 'Only 2 of 3 ZooKeeper members serving in south: south-3 is unreachable');
   await openSection(page, 'Nodes');
