@@ -19,13 +19,17 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
+import dev.custody.model.Placement;
+import dev.custody.model.RecoveryState;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
@@ -54,6 +58,7 @@ final class GroupFileApplier {
                 .filter(name -> region.findPlacement(name) != null)
                 .collect(Collectors.toSet());
         Map<String, GroupReply.Detail> details = calls.readDetails(placedNames, GroupCalls.COMMAND_TIMEOUT);
+        refuseIfRecoveryWaits(listRecoveringPlacements(placedNames));
         Map<String, GroupChange> changes = planChanges(groups, placedNames, details);
         if (!listPendingGroups(changes).isEmpty() && !hasRejection(changes)) {
             call.checkNotSuperseded(scope);
@@ -185,6 +190,29 @@ final class GroupFileApplier {
         } catch (CompletionException exception) {
             throw exception.getCause() instanceof RegionException cause ? cause : exception;
         }
+        if (!listRecoveringPlacements(groupNames).isEmpty()) {
+            // Gives nodes that are still starting the time to answer.
+            calls.readDetails(groupNames, GroupCalls.COMMAND_TIMEOUT);
+            refuseIfRecoveryWaits(listRecoveringPlacements(groupNames));
+        }
+    }
+
+    private List<Placement> listRecoveringPlacements(Collection<String> groupNames) {
+        return groupNames.stream()
+                .map(region::findPlacement)
+                .filter(Objects::nonNull)
+                .filter(placement -> placement.recovery().phase() == RecoveryState.Phase.REGION_RECOVERED)
+                .toList();
+    }
+
+    /** The placement of a new group remains, without a spec, so that {@code group recover} can end its wait. */
+    private void refuseIfRecoveryWaits(List<Placement> placements) {
+        List<String> stoppedNames = RegionRoutes.listStoppedNodes(placements, region.listNodes());
+        if (!stoppedNames.isEmpty()) {
+            throw RegionException.createRefusal(
+                    "region %s was recovered, and %s may hold copies of these groups; start those nodes, or run `custody group recover --all --region %1$s --lost %2$s`, then apply the file again"
+                            .formatted(region.getName(), String.join(",", stoppedNames)));
+        }
     }
 
     /** Replaces the entry in {@code changes} of every group that does not accept its spec. */
@@ -247,7 +275,7 @@ final class GroupFileApplier {
         return createChange(
                 groupName,
                 Change.FAILED,
-                "the group's primary did not answer; check `custody node list`, then apply the file again");
+                "the group's primary did not answer; check `custody status`, then apply the file again");
     }
 
     private static GroupChange createChange(String groupName, Change change, String message) {

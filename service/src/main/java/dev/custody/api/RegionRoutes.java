@@ -21,11 +21,11 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.model.Addresses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
-import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stall;
+import dev.custody.replication.GroupRecovery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +165,7 @@ final class RegionRoutes {
                 groups.size() - statuses.size(),
                 listAwaitedNodes(groups, nodeList),
                 listKeptCopies(),
+                nodeList.ensemble().hasQuorum() ? maintenance.describeBlockedDrains() : Map.of(),
                 (int) statuses.stream()
                         .filter(GroupReply.Status::splitBrainRisk)
                         .count(),
@@ -181,33 +182,30 @@ final class RegionRoutes {
         if (!nodeList.ensemble().hasQuorum()) {
             return List.of();
         }
-        Set<String> liveNames = nodeList.nodes().stream()
-                .filter(NodeList.NodeView::live)
-                .map(NodeList.NodeView::name)
-                .collect(Collectors.toSet());
         List<Placement> placements = groups.stream()
                 .filter(group -> group.status() == null)
                 .map(GroupFinder.FoundGroup::placement)
                 .toList();
-        List<String> stoppedNames = placements.stream()
-                .flatMap(placement -> streamRequiredNodes(placement, nodeList))
+        return Stream.concat(
+                        listStoppedNodes(placements, region.listNodes()).stream(),
+                        maintenance.listStallingNodes(placements).stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Lists the nodes without a ZooKeeper session for which the unavailable groups of {@code placements} wait. */
+    static List<String> listStoppedNodes(List<Placement> placements, List<NodeStatus> nodes) {
+        Set<String> liveNames =
+                nodes.stream().filter(NodeStatus::live).map(NodeStatus::name).collect(Collectors.toSet());
+        List<String> storageNames =
+                nodes.stream().filter(NodeStatus::storage).map(NodeStatus::name).toList();
+        return placements.stream()
+                .flatMap(placement -> GroupRecovery.listAwaitedNodes(placement, storageNames).stream())
                 .filter(name -> !liveNames.contains(name))
                 .distinct()
                 .sorted()
                 .toList();
-        return stoppedNames.isEmpty() && !placements.isEmpty()
-                ? maintenance.listEmptiedMembers(placements)
-                : stoppedNames;
-    }
-
-    private static Stream<String> streamRequiredNodes(Placement placement, NodeList nodeList) {
-        Stream<String> members = placement.inSync().stream().map(NodeId::name);
-        if (!placement.recovery().awaitsAllNodes()) {
-            return members;
-        }
-        Stream<String> storageNodes =
-                nodeList.nodes().stream().filter(NodeList.NodeView::storage).map(NodeList.NodeView::name);
-        return Stream.concat(Stream.concat(members, placement.replicas().stream()), storageNodes);
     }
 
     private Map<String, List<String>> listKeptCopies() {

@@ -76,15 +76,19 @@ record GroupRecoveryOrder(
 
     /** Changes if lost nodes return during the prompt, so that a confirmation does not cover what they hold or acknowledge. */
     private String describeLostNodes(Attempt attempt) {
-        List<String> holderNames = attempt.reports().join().values().stream()
+        List<CopyReport> copies = attempt.reports().join().values().stream()
                 .filter(copy ->
                         lostNodes.contains(copy.node().name()) && copy.log().lastIndex() > 0)
-                .map(copy -> copy.node().name())
-                .sorted()
                 .toList();
-        return holderNames.isEmpty()
-                ? "None of them answers with data in term %d".formatted(attempt.term())
-                : "%s still run and hold data".formatted(holderNames);
+        if (copies.isEmpty()) {
+            return "None of them answers with data in term %d".formatted(attempt.term());
+        }
+        List<String> holderNames =
+                copies.stream().map(copy -> copy.node().name()).sorted().toList();
+        // A damaged primary that cannot rebuild the others raises the term every few seconds, and acknowledges nothing.
+        return copies.stream().allMatch(copy -> copy.log().damaged())
+                ? "%s still run and hold damaged data".formatted(holderNames)
+                : "%s still run and hold data in term %d".formatted(holderNames, attempt.term());
     }
 
     private List<Attempt> startAttempts(List<String> groupNames) {

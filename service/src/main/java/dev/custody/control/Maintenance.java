@@ -36,10 +36,13 @@ public interface Maintenance {
     NodeChange removeNode(String nodeName, boolean force, boolean dryRun);
 
     /**
-     * Returns the running in-sync members without a complete copy, of those groups that stall for lack of two such copies. It
-     * takes at most about a second, and omits a group whose members do not all answer.
+     * Returns the running nodes that stall the unavailable groups of {@code placements}: those that do not answer, as with a hung
+     * disk, or else the members without a complete copy. It takes at most about a second.
      */
-    List<String> listEmptiedMembers(List<Placement> placements);
+    List<String> listStallingNodes(List<Placement> placements);
+
+    /** Returns the cause and the next step for each draining node whose remaining replicas have no target. It does not block. */
+    Map<String, String> describeBlockedDrains();
 
     /**
      * Stops groups from waiting for {@code lostNodes}. The result omits the groups that wait for none of them.

@@ -1,6 +1,7 @@
 package dev.custody.control;
 
 import static dev.custody.control.RegionException.createRefusal;
+import static java.util.Objects.requireNonNull;
 
 import dev.custody.control.ensemble.EmbeddedMember;
 import dev.custody.control.ensemble.Ensemble;
@@ -10,12 +11,17 @@ import dev.custody.control.ensemble.RecoveryPlan;
 import dev.custody.model.NameLists;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.CopyReport;
 import dev.custody.replication.GroupRecovery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -54,12 +60,16 @@ record ZooKeeperMaintenance(
                 checkEnoughNodesRemain(nodeName, true);
             }
         } while (!dryRun && !tryChangeMembership(version, nodeName, draining, false));
+        String message = (draining
+                        ? "node %s has %d replicas to move to other nodes"
+                        : "node %s accepts replicas, and has %d")
+                .formatted(nodeName, replicaCount);
+        String blockage = draining ? describeBlockedDrains().get(nodeName) : null;
         return new NodeChange(
                 nodeName,
                 dryRun ? isDraining(nodeName) : draining,
                 replicaCount,
-                (draining ? "node %s has %d replicas to move to other nodes" : "node %s accepts replicas, and has %d")
-                        .formatted(nodeName, replicaCount));
+                blockage == null ? message : message + ", but " + blockage);
     }
 
     @Override
@@ -97,19 +107,87 @@ record ZooKeeperMaintenance(
     }
 
     @Override
-    public List<String> listEmptiedMembers(List<Placement> placements) {
-        List<CompletableFuture<List<String>>> surveys = placements.stream()
-                .map(placement -> surveyor.surveyCopies(
-                                placement,
-                                placement.inSync().stream().map(NodeId::name).toList())
-                        .thenApply(reports -> GroupRecovery.listEmptiedMembers(placement, reports))
-                        .completeOnTimeout(List.of(), 1, TimeUnit.SECONDS))
-                .toList();
+    public List<String> listStallingNodes(List<Placement> placements) {
+        List<CompletableFuture<List<String>>> surveys =
+                placements.stream().map(this::surveyStallingNodes).toList();
         return surveys.stream()
                 .flatMap(survey -> survey.join().stream())
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Each node has its own survey, so that a silent one does not withhold the others' reports. */
+    private CompletableFuture<List<String>> surveyStallingNodes(Placement placement) {
+        List<String> awaitedNames = GroupRecovery.listAwaitedNodes(placement, caches.listStorageNodes());
+        List<String> liveNames = awaitedNames.stream()
+                .filter(name -> caches.liveNodes().getValues().containsKey(name))
+                .toList();
+        Map<String, CopyReport> receivedReports = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(liveNames.stream()
+                        .map(name ->
+                                surveyor.surveyCopies(placement, List.of(name)).thenAccept(receivedReports::putAll))
+                        .toArray(CompletableFuture[]::new))
+                .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+                .thenApply(_ -> {
+                    Map<String, CopyReport> reports = new HashMap<>(receivedReports);
+                    if (!reports.keySet().containsAll(awaitedNames)) {
+                        return GroupRecovery.listSilentNodes(placement, liveNames, reports);
+                    }
+                    reports.keySet()
+                            .retainAll(placement.inSync().stream()
+                                    .map(NodeId::name)
+                                    .toList());
+                    return GroupRecovery.listEmptiedMembers(placement, reports);
+                });
+    }
+
+    @Override
+    public Map<String, String> describeBlockedDrains() {
+        Map<String, String> descriptions = new TreeMap<>();
+        List<NodeStatus> nodes = caches.listNodesByReachability();
+        for (NodeStatus node : nodes) {
+            if (!LoadTable.isCandidate(node) && node.replicaCount() > 0 && isDrainBlocked(node.name(), nodes)) {
+                descriptions.put(
+                        node.name(),
+                        "no other running storage node has space for %d of its replicas. Next: free space, or add or start a storage node"
+                                .formatted(node.replicaCount()));
+            }
+        }
+        return descriptions;
+    }
+
+    /** Plans as if no copy were in progress, because a move that only waits for its turn needs no operator. */
+    private boolean isDrainBlocked(String nodeName, List<NodeStatus> nodes) {
+        List<Placement> placements = caches.listPlacements().stream()
+                .filter(placement -> placement.replicas().contains(nodeName))
+                .toList();
+        Map<UUID, Placement> idlePlacements = new HashMap<>();
+        for (Placement placement : placements) {
+            idlePlacements.put(
+                    placement.groupId(),
+                    new Placement(
+                                    placement.groupId(),
+                                    placement.groupName(),
+                                    0,
+                                    placement.homeNode(),
+                                    placement.replicas(),
+                                    0,
+                                    0,
+                                    null,
+                                    List.of())
+                            .withRecovery(placement.recovery()));
+        }
+        return !placements.isEmpty()
+                && ReplicaPlanner.planChanges(
+                                nodes,
+                                Set.of(),
+                                List.copyOf(idlePlacements.values()),
+                                caches.collectCopyBytes(placements))
+                        .stream()
+                        .allMatch(change -> change.replicas()
+                                .containsAll(requireNonNull(idlePlacements.get(change.groupId()))
+                                        .replicas()));
     }
 
     @Override

@@ -62,7 +62,7 @@ final class CopySurveys {
     private final Set<Survey> surveys = new LinkedHashSet<>();
     private long lastSequence;
 
-    /** {@code describeCopy} returns null for a group whose placement this node has not seen. */
+    /** {@code describeCopy} returns null for a group whose placement this node has not seen, and while its disk hangs. */
     CopySurveys(EventLoop loop, Network network, Function<UUID, @Nullable LogReport> describeCopy) {
         this.loop = loop;
         this.network = network;

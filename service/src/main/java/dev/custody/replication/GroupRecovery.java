@@ -57,6 +57,27 @@ public final class GroupRecovery {
                 Placements.createUnverifiedMembers(Placements.listNames(placement.inSync())));
     }
 
+    /** Lists the nodes that a group needs if none of its members is running. */
+    public static List<String> listAwaitedNodes(Placement placement, Collection<String> storageNodes) {
+        return placement.recovery().awaitsAllNodes()
+                ? Placements.listPossibleHolders(placement, storageNodes)
+                : Placements.listNames(placement.inSync());
+    }
+
+    /**
+     * Lists those of {@code nodeNames} whose missing reports stall a group. Two running members continue without the others, and
+     * without any report the fault may be the asking node's.
+     */
+    public static List<String> listSilentNodes(
+            Placement placement, List<String> nodeNames, Map<String, CopyReport> reports) {
+        long runningCount = reports.values().stream()
+                .filter(copy -> placement.inSync().contains(copy.node()))
+                .count();
+        return reports.isEmpty() || runningCount >= Placements.MIN_COPY_COUNT
+                ? List.of()
+                : nodeNames.stream().filter(name -> !reports.containsKey(name)).toList();
+    }
+
     /** Lists the in-sync members whose incomplete or damaged copies stall a group. {@code reports} are those of all members. */
     public static List<String> listEmptiedMembers(Placement placement, Map<String, CopyReport> reports) {
         Collection<CopyReport> copies = reports.values();

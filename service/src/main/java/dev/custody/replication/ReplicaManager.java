@@ -170,6 +170,9 @@ public final class ReplicaManager {
     }
 
     private @Nullable LogReport describeCopy(UUID groupId) {
+        if (isDiskHung) {
+            return null;
+        }
         Replica replica = replicas.get(groupId);
         if (replica != null) {
             return replica.createReport();
@@ -208,7 +211,8 @@ public final class ReplicaManager {
     }
 
     private void receiveMessage(NodeId sender, ReplicationMessage message) {
-        if (pendingSyncTicks >= SYNC_TIMEOUT_TICKS) {
+        // A survey from this node must find that it is the silent one, not the others.
+        if (pendingSyncTicks >= SYNC_TIMEOUT_TICKS && !(message instanceof CopyAnswer)) {
             return;
         }
         long bootId = context.localNode().bootId();

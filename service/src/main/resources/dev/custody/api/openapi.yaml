@@ -1336,11 +1336,15 @@ components:
         live_node_count: {type: integer}
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
-        awaited_nodes: {type: array, items: {type: string}, description: The stopped or emptied nodes for which unavailable groups wait}
+        awaited_nodes: {type: array, items: {type: string}, description: The stopped or silent or emptied nodes for which unavailable groups wait}
         kept_copies:
           type: object
           additionalProperties: {type: array, items: {type: string}}
           description: By node, the groups whose copies there may hold acknowledged writes that the group lacks
+        blocked_drains:
+          type: object
+          additionalProperties: {type: string}
+          description: By draining node, why its remaining replicas cannot move, and the next step
         split_group_count: {type: integer}
         group_count_by_stall: {type: object, additionalProperties: {type: integer}}
         seeding: {oneOf: [{$ref: '#/components/schemas/RegionStatus.Seeding'}, {type: 'null'}]}

@@ -25,8 +25,13 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
     }
 
     @Override
-    public List<String> listEmptiedMembers(List<Placement> placements) {
+    public List<String> listStallingNodes(List<Placement> placements) {
         return List.of();
+    }
+
+    @Override
+    public Map<String, String> describeBlockedDrains() {
+        return Map.of();
     }
 
     @Override

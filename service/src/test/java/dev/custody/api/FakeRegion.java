@@ -21,6 +21,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryState;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Reprotection;
@@ -74,6 +75,7 @@ final class FakeRegion implements Region, GroupClient {
     final List<GroupRequest<?>> changes = new CopyOnWriteArrayList<>();
     volatile RegionPair pair = new RegionPair("north", "south", true);
     volatile Duration standDownDelay = Duration.ZERO;
+    volatile RecoveryState recovery = RecoveryState.NONE;
     RegionIdentity peerIdentity;
     volatile Integer pairingChangeCount;
 
@@ -246,15 +248,16 @@ final class FakeRegion implements Region, GroupClient {
         return getGroup(groupName) == null
                 ? null
                 : new Placement(
-                        Names.deriveGroupId(groupName),
-                        groupName,
-                        0,
-                        "north-1",
-                        List.of("north-1", "north-2"),
-                        1,
-                        1,
-                        node,
-                        List.of(node, NodeId.createUnverified("north-2")));
+                                Names.deriveGroupId(groupName),
+                                groupName,
+                                0,
+                                "north-1",
+                                List.of("north-1", "north-2"),
+                                1,
+                                1,
+                                node,
+                                List.of(node, NodeId.createUnverified("north-2")))
+                        .withRecovery(recovery);
     }
 
     @Override

@@ -17,6 +17,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,26 @@ class GroupRoutesTest {
         assertThat(api.post("/v1/groups/query", "{'selector': {'city': 'Zu\u0308rich'}}", GroupList.class)
                         .groups())
                 .hasSize(1);
+    }
+
+    @Test
+    void refusesFirstGroupAfterRegionRecoveryNamingStoppedNode() {
+        api.region.recovery = RecoveryState.NONE.startGeneration(1);
+        String group = formatGroup("first", "north", "1GiB");
+
+        for (String query : List.of("", "?dry_run=true", "")) {
+            assertThat(api.expectError(
+                            "POST",
+                            "/v1/groups/apply" + query,
+                            "{'groups': [%s]}".formatted(group),
+                            ApiError.Code.REFUSED))
+                    .contains("was recovered", "custody group recover --all --region north --lost north-2");
+        }
+
+        assertThat(api.region.changes).isEmpty();
+        assertThat(api.region.findPlacement("first")).isNotNull();
+        api.region.recovery = RecoveryState.NONE;
+        assertThat(listChanges(api.applyGroups("", group))).containsExactly(Change.CREATED);
     }
 
     @Test
@@ -183,6 +204,7 @@ class GroupRoutesTest {
                         3,
                         1,
                         List.of("north-2"),
+                        Map.of(),
                         Map.of(),
                         1,
                         Map.of(),

@@ -17,6 +17,7 @@ import dev.custody.replication.ReplicationMessage.LogReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drains, removals, repairs and recoveries, as far as the configuration store decides them. */
@@ -315,6 +317,83 @@ class MaintenanceTest {
         assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
         assertThat(result.message()).contains(areStillRunning ? "[n2, n3] still run and hold data" : "in term 2");
         assertThat(node.findPlacement(GROUP_NAME).inSync()).isEqualTo(led.inSync());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, REFUSED", "true, DONE"})
+    void refusesConfirmedDataLossAfterIntactLostNodesHaveStartedAnotherTerm(boolean areDamaged, Outcome expectedOutcome)
+            throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        Placement led = createLedGroup(node);
+        Set<String> lostNodes = Set.of("n2", "n3");
+        Maintenance maintenance = region.createMaintenance(node, (placement, nodeNames) -> {
+            Map<String, CopyReport> reports = new HashMap<>(createReports(placement, nodeNames));
+            var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, areDamaged);
+            lostNodes.forEach(name -> reports.put(name, new CopyReport(new NodeId(name, 2), log)));
+            return CompletableFuture.completedFuture(reports);
+        });
+        String risk = maintenance
+                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, null, true)
+                .getFirst()
+                .message();
+        storePlacement(
+                node,
+                new Placement(
+                        led.groupId(),
+                        GROUP_NAME,
+                        led.version(),
+                        led.homeNode(),
+                        led.replicas(),
+                        2,
+                        2,
+                        led.primary(),
+                        led.inSync()));
+
+        assertThat(maintenance.recoverGroups(List.of(GROUP_NAME), lostNodes, true, Map.of(GROUP_NAME, risk), false))
+                .extracting(GroupRecoveryResult::outcome)
+                .containsExactly(expectedOutcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n2 n3, n2 n3", "n3, ''", "n1 n2 n3, ''"})
+    void namesSilentMembersOnlyIfTheyStallTheGroup(String silentNames, String expectedNames)
+            throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        Placement led = createLedGroup(node);
+        var log = new LogReport(led.groupId(), led.version(), 1, 1, 5, true, false);
+        Maintenance maintenance = region.createMaintenance(
+                node,
+                (_, nodeNames) -> nodeNames.stream().anyMatch(silentNames::contains)
+                        ? new CompletableFuture<>()
+                        : CompletableFuture.completedFuture(nodeNames.stream()
+                                .collect(Collectors.toMap(
+                                        Function.identity(), name -> new CopyReport(new NodeId(name, 1), log)))));
+
+        assertThat(String.join(" ", maintenance.listStallingNodes(List.of(led))))
+                .isEqualTo(expectedNames);
+    }
+
+    @Test
+    void namesDrainOnlyWhileItsReplicaFitsOnNoOtherNode() throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        UUID groupId = createLedGroup(node).groupId();
+        node.setReplicaSizes(0, Map.of(groupId, 1L << 40));
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() ->
+                        node.getCaches().collectCopyBytes(node.listPlacements()).containsKey(groupId));
+        region.startNode("n4");
+        Maintenance maintenance = createMaintenance(node);
+        assertThat(maintenance.describeBlockedDrains()).isEmpty();
+
+        assertThat(maintenance.setDraining("n3", true, false).message())
+                .contains("has space for 1 of its replicas", "Next: free space");
+        assertThat(maintenance.describeBlockedDrains()).containsOnlyKeys("n3");
+
+        node.setReplicaSizes(0, Map.of());
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() ->
+                        node.getCaches().collectCopyBytes(node.listPlacements()).isEmpty());
+        assertThat(maintenance.describeBlockedDrains()).isEmpty();
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,6 +83,17 @@ class FailoverTest extends GroupFixture {
 
         region.getCatalog().setConnected("n1", true);
         region.waitUntil("the write commits", () -> history.getAcknowledgedCount() == 4);
+    }
+
+    @Test
+    void surveyFromANodeWithAHungDiskLacksOnlyItsOwnReport() {
+        region.getNode("n1").getLoop().setMaxBackgroundDelay(Duration.ofDays(1000));
+        region.submitWrite(groupId, 0);
+        region.waitUntil("n2 serves", () -> region.getNode("n2").isPrimaryOf(groupId));
+
+        assertEquals(
+                Set.of("n2", "n3"),
+                region.surveyCopies(getPlacement(), List.of("n1", "n2", "n3")).keySet());
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.custody.cli.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.GroupFile;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +54,7 @@ public final class GroupApplier {
 
     /** A region that does not answer is left out, which fails the file unless the other region takes every group. */
     public List<Result> applyFile(GroupFile file, boolean dryRun) {
-        RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> region.applyGroups(file, true, force));
+        RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> checkFile(region, file));
         checks.failures().values().forEach(warningListener);
         Map<String, Set<String>> duplicatesByRegion = findDuplicateCreations(checks);
         List<Result> plan = mergeResults(checks, duplicatesByRegion);
@@ -63,8 +66,11 @@ public final class GroupApplier {
         }
         ClusterClient checkedRegions = cluster.restrictToAnsweredRegions(checks);
         return mergeResults(
-                checkedRegions.queryRegions(region ->
-                        applyExcept(region, file, duplicatesByRegion.getOrDefault(region.getRegionName(), Set.of()))),
+                checkedRegions.queryRegions(region -> applyExcept(
+                        region,
+                        file,
+                        requireNonNull(checks.responses().get(region.getRegionName())),
+                        duplicatesByRegion.getOrDefault(region.getRegionName(), Set.of()))),
                 Map.of());
     }
 
@@ -89,13 +95,52 @@ public final class GroupApplier {
         return duplicatesByRegion;
     }
 
-    private ApplyResult applyExcept(ApiClient region, GroupFile file, Set<String> excludedNames) {
+    private ApplyResult checkFile(ApiClient region, GroupFile file) {
+        return convertRefusal(
+                () -> region.applyGroups(file, true, force),
+                message -> new ApplyResult(
+                        region.getRegionName(),
+                        true,
+                        requireNonNull(file.groups()).stream()
+                                .map(group -> createRefusal(requireNonNull(group.name()), message))
+                                .toList()));
+    }
+
+    private ApplyResult applyExcept(ApiClient region, GroupFile file, ApplyResult check, Set<String> excludedNames) {
         List<GroupFile.Group> groups = requireNonNull(file.groups()).stream()
                 .filter(group -> !excludedNames.contains(group.name()))
                 .toList();
-        return groups.isEmpty()
-                ? new ApplyResult(region.getRegionName(), false, List.of())
-                : retrier.retryRequest(() -> region.applyGroups(new GroupFile(groups), false, force));
+        if (groups.isEmpty()) {
+            return new ApplyResult(region.getRegionName(), false, List.of());
+        }
+        return convertRefusal(
+                () -> retrier.retryRequest(() -> region.applyGroups(new GroupFile(groups), false, force)),
+                message -> new ApplyResult(
+                        region.getRegionName(),
+                        false,
+                        check.results().stream()
+                                .filter(change -> !excludedNames.contains(change.group()))
+                                .map(change -> change.change() == Change.SKIPPED
+                                        ? change
+                                        : createRefusal(change.group(), message))
+                                .toList()));
+    }
+
+    /** A region's refusal of a whole file must not hide what the other region did with it. */
+    private static ApplyResult convertRefusal(
+            Supplier<ApplyResult> request, Function<String, ApplyResult> createResult) {
+        try {
+            return request.get();
+        } catch (ApiException exception) {
+            if (exception.getCode() != ApiError.Code.REFUSED) {
+                throw exception;
+            }
+            return createResult.apply(String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static ApplyResult.GroupChange createRefusal(String groupName, String message) {
+        return new ApplyResult.GroupChange(groupName, Change.REFUSED, null, message);
     }
 
     private static List<Result> mergeResults(

@@ -45,7 +45,7 @@ final class RegionHealthReport {
             text.append(
                     ("Unavailable groups in %s wait for %s. Start those nodes or, if they or their disks are lost, run:%n"
                                     + "  custody group recover --all --region %1$s --lost %2$s%n"
-                                    + "Add any node that has lost its disk to --lost.%n")
+                                    + "Add any node that has lost its disk to --lost. If a named node is up, check its disk, its network and its log.%n")
                             .formatted(status.region(), String.join(",", status.awaitedNodes())));
         }
         status.keptCopies()
@@ -54,6 +54,9 @@ final class RegionHealthReport {
                                         + "  To give a copy up: custody group recover GROUP --region %1$s --lost %2$s --accept-data-loss%n"
                                         + "  To continue from it instead, name the group's other replicas in --lost.%n")
                                 .formatted(status.region(), nodeName, String.join(", ", groupNames))));
+        status.blockedDrains()
+                .forEach((nodeName, blockage) ->
+                        text.append("The drain of node %s waits: %s.%n".formatted(nodeName, blockage)));
         status.groupCountByStall()
                 .forEach((kind, groupCount) -> text.append("Stalled in %s: the %s of %s. See: custody group list%n"
                         .formatted(status.region(), kind + "s", formatCount(groupCount, "group"))));

@@ -4,6 +4,7 @@ import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.ApplyResult.GroupChange;
@@ -163,6 +164,23 @@ class GroupCommandsTest {
         assertThat(applyFile(GROUP_FILE).exitCode()).isEqualTo(expectedExitCode);
 
         assertThat(isChanged(cluster.north)).isEqualTo(expectedChange);
+    }
+
+    @Test
+    void reportsTheOtherRegionsChangesBesideARefusalOfTheFile() throws IOException {
+        var requestCount = new AtomicInteger();
+        cluster.north.setHandler(
+                "/v1/groups/apply",
+                _ -> requestCount.getAndIncrement() == 0
+                        ? new ApplyResult("north", true, List.of(new GroupChange("a", Change.CREATED, null, "")))
+                        : new ApiError(ApiError.Code.REFUSED, "region north was recovered"));
+        setChanges(cluster.south, Change.SKIPPED, Change.CREATED);
+
+        FakeCluster.Result result = applyFile(GROUP_FILE);
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
+        assertThat(result.stdout()).contains("region north was recovered", "created");
+        assertThat(applyFile(GROUP_FILE).exitCode()).isEqualTo(ExitCode.REFUSED);
     }
 
     @ParameterizedTest

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /v1/status}.
  *
  * @param node the node that answered
- * @param awaitedNodes the nodes for which an unavailable group waits: those that are down or, if none is, those
- *     that have lost their copies; empty without a quorum
+ * @param awaitedNodes the nodes for which an unavailable group waits: those that are down, do not answer or
+ *     have lost their copies; empty without a quorum
  * @param keptCopies by node, the groups whose copies there may hold acknowledged writes that the group lacks
+ * @param blockedDrains by draining node, why its remaining replicas cannot move, and the next step
  * @param groupCountByState keyed by custody state; like {@code groupCountByProtection}, it omits unavailable groups
  */
 public record RegionStatus(
@@ -25,6 +26,7 @@ public record RegionStatus(
         int unavailableGroupCount,
         List<String> awaitedNodes,
         Map<String, List<String>> keptCopies,
+        Map<String, String> blockedDrains,
         int splitGroupCount,
         Map<String, Integer> groupCountByStall,
         @Nullable Seeding seeding,
