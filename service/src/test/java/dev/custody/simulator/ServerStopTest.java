@@ -305,7 +305,9 @@ class ServerStopTest {
         String backupId = createBackupAndFailBack();
         startServer();
         host.ignoresStop = true;
-        String requestId = BackupFixture.startJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
+        var restore =
+                new JobParameters(JobAction.RESTORE_IN_PLACE, false, GROUP_NAME, JobTarget.selectBackup(backupId));
+        String requestId = north.operator().submitJob(restore, north.awaitStatus(GROUP_NAME), null);
         pair.scheduler.runFor(Duration.ofSeconds(2));
 
         north.region().getNetwork().setDropFilter(GroupMessage.ClientsAnswer.class::isInstance);
