@@ -10,13 +10,15 @@ import dev.custody.api.model.RegionView;
 import dev.custody.model.CustodyState;
 import dev.custody.model.NameLists;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The adoption of an empty region in place of a lost one.
  *
- * @param inactiveGroups those for which the survivor does not hold custody, or did not answer
+ * @param inactiveGroups those for which the survivor does not hold custody, or did not answer, unless the replacement may hold it
  */
 public record RegionReplacement(RegionView survivor, RegionView replacement, List<String> inactiveGroups) {
     /**
@@ -41,9 +43,17 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
                     "the present peer of region %s still answers; stop its nodes before replacing it"
                             .formatted(survivor.name()));
         }
+        Set<String> heldNames = replacement.peerRegion() == null
+                ? Set.of()
+                : cluster.getRegion(replacement.name()).queryGroups(GroupSelection.ALL).groups().stream()
+                        .filter(group ->
+                                group.status() == null || group.status().state() != CustodyState.STANDBY)
+                        .map(GroupView::name)
+                        .collect(Collectors.toSet());
         List<String> inactiveGroups = groups.stream()
                 .filter(group -> group.status() == null || group.status().state() == CustodyState.STANDBY)
                 .map(GroupView::name)
+                .filter(name -> !heldNames.contains(name))
                 .toList();
         return new RegionReplacement(survivor, replacement, inactiveGroups);
     }

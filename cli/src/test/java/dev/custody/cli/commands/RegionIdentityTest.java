@@ -2,6 +2,7 @@ package dev.custody.cli.commands;
 
 import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createResult;
+import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,7 +15,9 @@ import dev.custody.api.model.RegionView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
 import dev.custody.config.ProductVersion;
+import dev.custody.model.CustodyState;
 import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -83,6 +86,21 @@ class RegionIdentityTest {
                 cluster.north.listRequests("/v1/region/pair").getFirst().body();
         assertThat(request.required("replace").asBoolean()).isTrue();
         assertThat(request.required("region_id").asText()).isEqualTo(OTHER_ID.toString());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ACTIVE, false", "STANDBY, true"})
+    void advisesTakeoverOnlyIfAdoptedRegionLacksCustodyToo(CustodyState southState, boolean expectsAdvice) {
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", SOUTH_ID);
+        cluster.setGroups(
+                List.of(createView("orders", CustodyState.STANDBY, 2, Protection.PEER_UNREACHABLE, null)),
+                List.of(createView("orders", southState, 2, Protection.PEER_UNREACHABLE, null)));
+
+        FakeCluster.Result result = cluster.runCommand("region pair --replace --dry-run");
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.DONE);
+        assertThat((result.stdout() + result.stderr()).contains("custody takeover"))
+                .isEqualTo(expectsAdvice);
     }
 
     @Test
