@@ -15,6 +15,7 @@ import dev.custody.replication.ReplicationMessage.SharedPayload;
 import dev.custody.simulation.NetworkFabric;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -27,14 +28,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ChunkRelayTest {
     private static final int DELTA_BYTES = 2 << 20;
 
-    private final PairFixture pair = new PairFixture(1, DELTA_BYTES);
     private final List<PayloadSharing> sharings = new ArrayList<>();
     private final byte[] content = new byte[DELTA_BYTES];
+    private PairFixture pair;
     private long sentBytes;
     private int ackCount;
 
     @BeforeEach
     void startResync() {
+        startResync(1);
+    }
+
+    private void startResync(long seed) {
+        pair = new PairFixture(seed, DELTA_BYTES);
+        sharings.clear();
+        sentBytes = 0;
+        ackCount = 0;
         pair.cutLink();
         pair.runJob(pair.south, JobAction.TAKEOVER);
         pair.scheduler.getRandom().nextBytes(content);
@@ -62,6 +71,30 @@ class ChunkRelayTest {
 
         assertThat(sentBytes).isLessThan((long) (DELTA_BYTES * 1.01));
         assertThat(sharings.stream().map(PayloadSharing::entryNode).distinct()).hasSize(3);
+    }
+
+    /** One short transfer can favor the node whose receipts arrive first, so the bound of a fifth applies to the sum of the seeds. */
+    @Test
+    void sendsOverAFifthToEveryReplicaOnUnlimitedPaths() {
+        long[] totalChunkCounts = new long[3];
+        for (long seed = 1; seed <= 24; seed++) {
+            startResync(seed);
+            pair.awaitMirrored(pair.south, PairFixture.GROUP_NAME);
+
+            long[] chunkCounts = new long[3];
+            for (PayloadSharing sharing : sharings) {
+                chunkCounts[sharing.nodes().indexOf(sharing.entryNode())]++;
+            }
+            for (int nodeIndex = 0; nodeIndex < chunkCounts.length; nodeIndex++) {
+                assertThat(chunkCounts[nodeIndex])
+                        .as("chunks of nodeIndex=%d with seed=%d", nodeIndex, seed)
+                        .isGreaterThan(sharings.size() / 10);
+                totalChunkCounts[nodeIndex] += chunkCounts[nodeIndex];
+            }
+        }
+
+        long totalChunkCount = Arrays.stream(totalChunkCounts).sum();
+        assertThat(Arrays.stream(totalChunkCounts)).allMatch(chunkCount -> chunkCount > totalChunkCount / 5);
     }
 
     /** Shares follow the rates of the paths, so they are determined only while the paths limit the transfer. */
