@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base's two files agree with each other, and only the manifest knows what they must hold. */
 class BaseIntegrityTest {
@@ -97,14 +98,7 @@ class BaseIntegrityTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 100})
     void marksHolesOfEarlierReleaseAfterStart(int changeCount) {
-        volume.truncateFile(fixture.getOnlyFile(FileKind.BASE_CHECKSUMS), BLOCK_COUNT * ENTRY_BYTES);
-        Manifest manifest = Manifest.readOrCreate(volume, new Random(1));
-        GroupImage image = GroupImage.decode(manifest.groupImages().getFirst());
-        Base base = new Base(image.base().fileNumbers(), BLOCK_COUNT, 0, null, null);
-        byte[] releasedImage = new GroupImage(
-                        image.groupId(), image.appliedIndex(), image.machineState(), base, image.layers(), image.log())
-                .encode();
-        new Manifest(manifest.salt(), manifest.firstSegmentNumber(), List.of(releasedImage)).writeDurably(volume);
+        convertToEarlierRelease();
         fixture.restart();
         volume.failAfter(changeCount);
         try {
@@ -121,6 +115,20 @@ class BaseIntegrityTest {
         punchBothFiles();
 
         assertThatThrownBy(() -> fixture.read(ROOT, 1, 1)).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an earlier release recorded only an upper bound on the blocks of a base",
+            withExceptions = AssertionError.class)
+    void reportsTruncationThatPrecedesUpgrade() {
+        convertToEarlierRelease();
+        truncateBothFiles();
+
+        fixture.restart();
+        fixture.finishBackgroundWork();
+
+        assertThat(fixture.reportedDamage).isNotEmpty();
     }
 
     /** Few addresses beside page boundaries, so that zeroes often cover whole pages and parts of them. */
@@ -193,6 +201,17 @@ class BaseIntegrityTest {
 
         assertThat(fixture.getGroup().estimateCopyBytes()).isEqualTo(BLOCK_COUNT / 2 * BLOCK_BYTES);
         assertThat(fixture.reportedDamage).isEmpty();
+    }
+
+    private void convertToEarlierRelease() {
+        volume.truncateFile(fixture.getOnlyFile(FileKind.BASE_CHECKSUMS), BLOCK_COUNT * ENTRY_BYTES);
+        Manifest manifest = Manifest.readOrCreate(volume, new Random(1));
+        GroupImage image = GroupImage.decode(manifest.groupImages().getFirst());
+        Base base = new Base(image.base().fileNumbers(), BLOCK_COUNT, 0, null, null);
+        byte[] releasedImage = new GroupImage(
+                        image.groupId(), image.appliedIndex(), image.machineState(), base, image.layers(), image.log())
+                .encode();
+        new Manifest(manifest.salt(), manifest.firstSegmentNumber(), List.of(releasedImage)).writeDurably(volume);
     }
 
     private void truncateBothFiles() {
