@@ -31,7 +31,7 @@ planted together, since each breaks another promise; the strict policy's was in 
 | `require_peer_copy` keeps the last copy | `KEPT_BACKUP` | `last-copy-deleted` | 1, so a run may miss it |
 | A flagged region's lag is null, not 0 | `HONEST_LAG` | `flagged-region-reports-zero-lag` | 12 |
 | The strict policy holds during a cut | `BOUNDED_LAG` | `strict-policy-ends-at-cut` | 16 |
-| An old connection stays fenced when its node writes again | `NO_LATE_WRITE` | `regained-gateway-accepts-old-connection` | 12 |
+| An old connection stays fenced when its node writes again | `NO_LATE_WRITE` | `regained-gateway-accepts-old-connection` | 12 at first. 19 with the [interrupted first writes](bugs/three-planted-bugs-were-missed.md) that now reach it |
 
 | Not checked | Why |
 |---|---|

@@ -5,7 +5,7 @@
 | Planted bug | Why it was missed | Caught now by |
 |---|---|---|
 | `run-trimmed-during-rewrite` | No seed of `StoreModelTest` reaches it any more | `RewritePlannerTest` (new) |
-| `regained-gateway-accepts-old-connection` | By reading, the gateway's own rule for an older connection hides the primary's | `LateWriteTest.primaryRejectsAnOldAttachmentAfterItsGatewayHasOpenedANewSession` (new), which bypasses the gateway |
-| `reseed-awaits-lost-peer` | No seed of `SimulationTest` reaches it any more | `LostPeerTest` |
+| `regained-gateway-accepts-old-connection` | A gateway now rejects an old connection itself, once it has acknowledged a newer one's write. The primary's fence decides only if the gateway has opened a session without acknowledging a write, as when a client disconnects during its first write | `SimulationTest.rejectsLateWritesThroughReconnections` (new), in at least 10 of 100 seeds, and `LateWriteTest`. Also the history checker, whose `AbandoningWriter` now adds such a disconnection: 19 violations in one run |
+| `reseed-awaits-lost-peer` | The patch no longer planted its bug. Since 086eeb2b a reseed waits at most 4 s for a silent peer, so removing the forced takeover's way out only delayed that takeover | `SimulationTest`, unchanged, in at least 10 of 300 seeds: the patch now removes the timeout too. The old patch is `directed/takeover-awaits-reseed-timeout`, which `LostPeerTest` catches |
 
-The last two moved to `scripts/planted-bugs/directed`. The second also left `checker`, whose clients all pass through a gateway; it was not rerun there. No seed or workload changed.
+**Failed attempt.** The last two were first moved to `scripts/planted-bugs/directed`, and the second was taken out of `checker`. A model reviewer judged that looser: no randomized test covered them.

@@ -56,6 +56,11 @@ class SimulationTest {
         runSeeds(DamageSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
     }
 
+    @Test
+    void rejectsLateWritesThroughReconnections() {
+        runSeeds(ReconnectionSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
+    }
+
     /** Guards against a schedule whose operations are all refused. */
     @Test
     void completesEveryOperationInSomeSeed() {

@@ -106,6 +106,8 @@ final class AbandoningWriter {
             if (writer.isEmpty()) {
                 return;
             }
+        } else if (!responsiveConnections.isEmpty() && random.nextBoolean()) {
+            interruptFirstWrite(responsiveConnections.keySet().iterator().next(), export);
         }
         String writerName = writer.get().name();
         int acknowledgedValue = lastValue;
@@ -124,6 +126,15 @@ final class AbandoningWriter {
                         List.copyOf(replies.keySet()),
                         acknowledgedValue,
                         readValue)));
+    }
+
+    /** The gateway may become the writer without acknowledging a write. The write lies behind the checked value. */
+    private static void interruptFirstWrite(Gateway gateway, String export) {
+        try (NbdClient connection = connectExport(gateway, export)) {
+            var _ = connection.writeAsync(Integer.BYTES, new byte[] {1});
+        } catch (IOException _) {
+            // The node is down or paused, or the region is no longer active.
+        }
     }
 
     /** Adds to {@code replies} a future that completes once the write is answered or its connection has ended. */
