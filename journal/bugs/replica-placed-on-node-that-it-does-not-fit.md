@@ -13,7 +13,6 @@ moved a replica back to the node that it had just outgrown, and that move never 
 
 **Cost.** One estimate per replica every 5 s, and a larger liveness record. Sizes are rounded up and unfinished copies count whole, so a move can wait although it would just fit.
 
-**Open.** The choice is not revised while the target keeps 5% free. That matters if the group outgrows it meanwhile, if no node fitted at the time of a repair, or if the group takes under 1% of
-its nodes and more than 5% of a much smaller one. It needs the primary to report a waiting copy to the controller. `ReplicaPlannerTest.replacesTargetThatTheGroupHasOutgrown` is expected to fail.
+**Left over.** The choice was not revised afterwards, which is [a bug of its own](waiting-copy-kept-its-target.md).
 
 **Tests.** `ReplicaPlannerTest`, from `repairsOnNodeThatFitsTheCopy` on, and `MaintenanceTest.publishesRoundedSizesOfLargeReplicasOfInSyncMembers`.

@@ -17,7 +17,8 @@ record Membership(
         Supplier<NodeRegistration> currentRegistration,
         LongSupplier availableBytes,
         Supplier<List<String>> unreachableNodes,
-        LargeReplicas largeReplicas) {
+        LargeReplicas largeReplicas,
+        WaitingCopies waitingCopies) {
     /** Free space and capacity are published when they have changed by this fraction of the capacity, as every node reads each write. */
     private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
 
@@ -30,8 +31,11 @@ record Membership(
                     () -> curator.create().orSetData().forPath(Znodes.NODES + "/" + name, CBOR.encode(registration)));
         }
         String path = Znodes.LIVE + "/" + name;
-        Liveness liveness =
-                new Liveness(availableBytes.getAsLong(), unreachableNodes.get(), largeReplicas.collectSizes());
+        Liveness liveness = new Liveness(
+                availableBytes.getAsLong(),
+                unreachableNodes.get(),
+                largeReplicas.collectSizes(),
+                waitingCopies.listSmallestCopies());
         if (!deleteUnlessOwned(path)) {
             StoreClient.tryWrite(
                     () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
@@ -79,6 +83,7 @@ record Membership(
         return published == null
                 || !published.unreachableNodes().equals(current.unreachableNodes())
                 || !published.copyBytesByGroup().equals(current.copyBytesByGroup())
+                || !published.waitingCopies().equals(current.waitingCopies())
                 || Math.abs(published.availableBytes() - current.availableBytes())
                         > registration.capacityBytes() * PUBLISHED_CHANGE_FRACTION;
     }

@@ -3,6 +3,7 @@ package dev.custody.control;
 import static java.util.stream.Collectors.toSet;
 
 import dev.custody.model.Placement;
+import dev.custody.replication.WaitingCopy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,8 @@ final class Rebalancer implements ControllerListener {
             List<NodeStatus> nodes,
             Set<String> overdueNodes,
             List<Placement> placements,
-            Map<UUID, Long> copyBytesByGroup) {}
+            Map<UUID, Long> copyBytesByGroup,
+            List<WaitingCopy> waitingCopies) {}
 
     Rebalancer(CuratorFramework curator, RegionCaches caches, Duration repairDelay) {
         this.curator = curator;
@@ -79,11 +81,17 @@ final class Rebalancer implements ControllerListener {
             isPlanningDue = true;
         }
         List<Placement> placements = caches.listPlacements();
-        var input = new PlannerInput(nodes, overdueNodes, placements, caches.collectCopyBytes(placements));
+        var input = new PlannerInput(
+                nodes,
+                overdueNodes,
+                placements,
+                caches.collectCopyBytes(placements),
+                caches.collectWaitingCopies(placements));
         if (input.equals(stableInput)) {
             return;
         }
-        List<Placement> changes = ReplicaPlanner.planChanges(nodes, overdueNodes, placements, input.copyBytesByGroup());
+        List<Placement> changes = ReplicaPlanner.planChanges(
+                nodes, overdueNodes, placements, input.copyBytesByGroup(), input.waitingCopies());
         if (changes.isEmpty()) {
             stableInput = input;
         } else {

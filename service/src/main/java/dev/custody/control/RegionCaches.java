@@ -7,6 +7,8 @@ import dev.custody.control.Znodes.Liveness;
 import dev.custody.control.Znodes.RegionState;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.WaitingCopy;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +106,22 @@ record RegionCaches(
             }
         }
         return copyBytesByGroup;
+    }
+
+    /** Returns the reports of each group's present primary. */
+    List<WaitingCopy> collectWaitingCopies(List<Placement> groupPlacements) {
+        Map<String, Liveness> reports = liveNodes.getValues();
+        List<WaitingCopy> copies = new ArrayList<>();
+        for (Placement placement : groupPlacements) {
+            NodeId primary = placement.primary();
+            Liveness report = primary == null ? null : reports.get(primary.name());
+            if (report != null) {
+                report.waitingCopies().stream()
+                        .filter(copy -> copy.groupId().equals(placement.groupId()))
+                        .forEach(copies::add);
+            }
+        }
+        return copies;
     }
 
     private List<NodeStatus> listNodes(Predicate<String> isReachable) {

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.WaitingCopy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +41,8 @@ final class ReplicaPlanner {
     private static final long JOIN_MARGIN_BYTES = 32 << 20;
 
     private final Map<UUID, Long> copyBytesByGroup;
+    private final Set<UUID> largeGroups;
+    private final Map<UUID, Set<String>> waitingNodesByGroup = new HashMap<>();
     private final Map<String, NodeStatus> nodesByName;
     private final Set<String> overdueNodes;
     private final Set<String> fullNodes;
@@ -53,9 +57,17 @@ final class ReplicaPlanner {
             List<NodeStatus> nodes,
             Set<String> overdueNodes,
             List<Placement> placements,
-            Map<UUID, Long> copyBytesByGroup) {
+            Map<UUID, Long> copyBytesByGroup,
+            List<WaitingCopy> waitingCopies) {
         this.overdueNodes = overdueNodes;
-        this.copyBytesByGroup = copyBytesByGroup;
+        this.copyBytesByGroup = new HashMap<>(copyBytesByGroup);
+        largeGroups = copyBytesByGroup.keySet();
+        for (WaitingCopy copy : waitingCopies) {
+            this.copyBytesByGroup.put(copy.groupId(), copy.copyBytes());
+            waitingNodesByGroup
+                    .computeIfAbsent(copy.groupId(), _ -> new HashSet<>())
+                    .add(copy.nodeName());
+        }
         nodesByName = nodes.stream().collect(toMap(NodeStatus::name, Function.identity()));
         fullNodes = nodes.stream()
                 .filter(node -> node.live() && !LoadTable.hasSpace(node))
@@ -71,15 +83,18 @@ final class ReplicaPlanner {
      *
      * @param overdueNodes the registered nodes that have been absent for longer than the repair delay
      * @param copyBytesByGroup the sizes of the large groups
+     * @param waitingCopies the reports of the groups' primaries
      */
     static List<Placement> planChanges(
             List<NodeStatus> nodes,
             Set<String> overdueNodes,
             List<Placement> placements,
-            Map<UUID, Long> copyBytesByGroup) {
-        ReplicaPlanner planner = new ReplicaPlanner(nodes, overdueNodes, placements, copyBytesByGroup);
+            Map<UUID, Long> copyBytesByGroup,
+            List<WaitingCopy> waitingCopies) {
+        ReplicaPlanner planner = new ReplicaPlanner(nodes, overdueNodes, placements, copyBytesByGroup, waitingCopies);
         planner.applyRule(planner::replaceLostReplica);
         planner.applyRule(planner::replaceFullReplica);
+        planner.applyRule(planner::replaceWaitingReplica);
         planner.applyRule(planner::replaceRemovedHome);
         planner.applyRule(planner::replaceDrainingReplica);
         planner.applyRule(planner::separateRacks);
@@ -123,6 +138,53 @@ final class ReplicaPlanner {
                 placement,
                 name -> fullNodes.contains(name) && !inSyncNames.contains(name),
                 (_, target) -> acceptsOptionalCopy(target) && fitsCopy(placement, target));
+    }
+
+    /**
+     * Only the primary can tell a copy that does not fit from one that is partly stored. Each target has more space than the
+     * last, so a copy cannot alternate between two nodes whose space the controller overestimates.
+     */
+    private Placement replaceWaitingReplica(Placement placement) {
+        if (!waitingNodesByGroup.containsKey(placement.groupId())) {
+            return placement;
+        }
+        List<String> holders = placement.inSync().stream()
+                .map(NodeId::name)
+                .filter(name -> testNode(name, node -> node.live() && LoadTable.isCandidate(node)))
+                .toList();
+        if (holders.size() >= placement.replicas().size()) {
+            return cancelWaitingMove(placement, holders);
+        }
+        return replaceReplica(
+                placement,
+                name -> isWaiting(placement, name),
+                (sourceName, target) -> acceptsOptionalCopy(target)
+                        && fitsCopy(placement, target)
+                        && testNode(
+                                sourceName,
+                                source -> LoadTable.computeUsableBytes(source) < LoadTable.computeUsableBytes(target)));
+    }
+
+    /** Returns a replica to the in-sync member that it was to leave, unless the next round could start the same move again. */
+    private Placement cancelWaitingMove(Placement placement, List<String> holders) {
+        List<String> sources = holders.stream()
+                .filter(name -> !placement.replicas().contains(name))
+                .toList();
+        if (sources.isEmpty() || !largeGroups.contains(placement.groupId())) {
+            return placement;
+        }
+        for (String target : placement.replicas()) {
+            if (isWaiting(placement, target) && testNode(target, node -> !fitsCopy(placement, node))) {
+                return substituteNode(placement, target, sources.getFirst());
+            }
+        }
+        return placement;
+    }
+
+    /** A report can be older than the node's admission. */
+    private boolean isWaiting(Placement placement, String nodeName) {
+        return waitingNodesByGroup.getOrDefault(placement.groupId(), Set.of()).contains(nodeName)
+                && !listInSyncNames(placement).contains(nodeName);
     }
 
     private Placement replaceDrainingReplica(Placement placement) {
@@ -185,15 +247,19 @@ final class ReplicaPlanner {
                 placement.replicas().stream().filter(isSource).toList())) {
             String target = findTarget(placement, source, node -> isEligible.test(source, node));
             if (target != null) {
-                List<String> replicas = new ArrayList<>(placement.replicas());
-                Collections.replaceAll(replicas, source, target);
-                boolean wasPreferredPrimary = placement.replicas().getFirst().equals(source);
-                return placement.withReplicas(
-                        placement.homeNode(),
-                        wasPreferredPrimary ? loads.orderByPrimaryCount(replicas) : List.copyOf(replicas));
+                return substituteNode(placement, source, target);
             }
         }
         return placement;
+    }
+
+    private Placement substituteNode(Placement placement, String source, String target) {
+        List<String> replicas = new ArrayList<>(placement.replicas());
+        Collections.replaceAll(replicas, source, target);
+        boolean wasPreferredPrimary = placement.replicas().getFirst().equals(source);
+        return placement.withReplicas(
+                placement.homeNode(),
+                wasPreferredPrimary ? loads.orderByPrimaryCount(replicas) : List.copyOf(replicas));
     }
 
     /** A move waits while the best rack has no eligible node, because a copy to another rack would have to be redone. */
@@ -256,7 +322,7 @@ final class ReplicaPlanner {
                 && placement.replicas().stream().allMatch(name -> testNode(name, NodeStatus::live));
     }
 
-    /** A group without a live primary makes no progress, and must not hold up the others. */
+    /** A copy without a live primary or without space makes no progress, and must not hold up the others. */
     private void countCopies(Placement placement, int increment) {
         NodeId primary = placement.primary();
         if (primary == null || !testNode(primary.name(), NodeStatus::live)) {
@@ -264,7 +330,7 @@ final class ReplicaPlanner {
         }
         Set<String> inSyncNames = listInSyncNames(placement);
         placement.replicas().stream()
-                .filter(name -> !inSyncNames.contains(name))
+                .filter(name -> !inSyncNames.contains(name) && !isWaiting(placement, name))
                 .forEach(name -> {
                     incomingCounts.merge(name, increment, Integer::sum);
                     incomingBytes.merge(

@@ -3,6 +3,7 @@ package dev.custody.control;
 import dev.custody.model.Cbor;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stored;
+import dev.custody.replication.WaitingCopy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,14 +58,17 @@ final class Znodes {
     /**
      * @param unreachableNodes those from which the node receives nothing on its node port
      * @param copyBytesByGroup see {@link LargeReplicas}
+     * @param waitingCopies see {@link WaitingCopies}
      */
     record Liveness(
             @Stored("availableBytes") long availableBytes,
             @Stored("unreachableNodes") List<String> unreachableNodes,
-            @Stored("copyBytesByGroup") Map<UUID, Long> copyBytesByGroup) {
+            @Stored("copyBytesByGroup") Map<UUID, Long> copyBytesByGroup,
+            @Stored("waitingCopies") List<WaitingCopy> waitingCopies) {
         Liveness {
             unreachableNodes = Objects.requireNonNullElse(unreachableNodes, List.of());
             copyBytesByGroup = Objects.requireNonNullElse(copyBytesByGroup, Map.of());
+            waitingCopies = Objects.requireNonNullElse(waitingCopies, List.of());
         }
     }
 

@@ -6,6 +6,7 @@ import dev.custody.control.ensemble.MemberSelector;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.Catalog;
+import dev.custody.replication.WaitingCopy;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
@@ -45,6 +46,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final Pairing pairing;
     private final Membership membership;
     private final LargeReplicas largeReplicas;
+    private final WaitingCopies waitingCopies = new WaitingCopies();
     private final RecoveryFence fence;
     private final GroupCreator groupCreator;
     private final ControllerElection election;
@@ -73,7 +75,13 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         NodeRegistration registration = currentRegistration.get();
         largeReplicas = new LargeReplicas(registration.capacityBytes());
         membership = new Membership(
-                curator, caches, currentRegistration, availableBytes, () -> unreachableNodes, largeReplicas);
+                curator,
+                caches,
+                currentRegistration,
+                availableBytes,
+                () -> unreachableNodes,
+                largeReplicas,
+                waitingCopies);
         fence = new RecoveryFence(curator, caches);
         groupCreator = new GroupCreator(curator, caches, fence, placementWorker);
         election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);
@@ -164,6 +172,15 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
                                 .collect(Collectors.toMap(
                                         groupId -> groupId,
                                         groupId -> store.openGroup(groupId).estimateCopyBytes()))));
+    }
+
+    /** Publishes a shard's copies that wait for space, so that the controller chooses other nodes. {@code copies} runs on {@code loop}. */
+    public void followWaitingCopies(int shardIndex, EventLoop loop, Supplier<List<WaitingCopy>> copies) {
+        loop.scheduleRepeatedly(PUBLISH_INTERVAL, () -> setWaitingCopies(shardIndex, copies.get()));
+    }
+
+    void setWaitingCopies(int shardIndex, List<WaitingCopy> copies) {
+        waitingCopies.recordCopies(shardIndex, copies);
     }
 
     RegionCaches getCaches() {

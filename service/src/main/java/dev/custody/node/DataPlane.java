@@ -211,6 +211,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         instruments.addWaitTimes(shard.getWriteWaitTimes(), transfers.getWaitTimes());
         shutdown.addShard(loop, shard.getReplicaManager());
         region.followReplicaSizes(shardIndex, loop, store);
+        region.followWaitingCopies(shardIndex, loop, shard.getReplicaManager()::listWaitingCopies);
         if (shardIndex == 0) {
             region.startPeerDirectory(loop, linkNetwork);
             region.followReachability(loop, regionNetwork);

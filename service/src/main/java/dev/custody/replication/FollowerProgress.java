@@ -20,6 +20,9 @@ final class FollowerProgress {
     /** A shortage that ends within this time is repaired from the log, which is far cheaper than a copy. */
     private static final int DISCARD_INTERVAL_TICKS = 120;
 
+    /** A shorter wait for space, as until the next checkpoint, is no reason to choose another node. */
+    private static final int REPORT_DELAY_TICKS = 40;
+
     private static final long NOT_WAITING = -1;
 
     private final ReplicationContext context;
@@ -40,6 +43,7 @@ final class FollowerProgress {
     private boolean beyondLogRepair;
     private boolean rejectedFirstEntry;
     private long nextDiscardTick = NOT_WAITING;
+    private long waitStartTick;
 
     FollowerProgress(ReplicationContext context, Primary primary, NodeId node) {
         this.context = context;
@@ -96,6 +100,10 @@ final class FollowerProgress {
 
     boolean isWaitingForWindow() {
         return logSender != null && logSender.isWaitingForWindow();
+    }
+
+    boolean isStalledForSpace() {
+        return nextDiscardTick != NOT_WAITING && context.getTickCount() - waitStartTick >= REPORT_DELAY_TICKS;
     }
 
     /** Commits wait for a joiner that is close, which could otherwise trail continuous writes forever. */
@@ -249,6 +257,7 @@ final class FollowerProgress {
         close();
         sessionId = primary.createSessionId();
         if (nextDiscardTick == NOT_WAITING) {
+            waitStartTick = context.getTickCount();
             nextDiscardTick = context.getTickCount() + DISCARD_INTERVAL_TICKS;
             LOG.warn(
                     "groupId={}: the replica on node={} stays out of sync until it has {} bytes available",

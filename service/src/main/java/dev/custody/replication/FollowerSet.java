@@ -121,6 +121,18 @@ final class FollowerSet {
         return !containsName(requiredMembers, node.name()) && primary.isServing() && hasEnoughIntactMembers();
     }
 
+    /** Omits an outdated copy that a block repair or a recovery may need, because those ask only the placement's nodes. */
+    List<WaitingCopy> listWaitingCopies() {
+        return listFollowers(follower ->
+                        follower.isStalledForSpace() && (follower.isEmpty() || isCopyDispensable(follower.getNode())))
+                .stream()
+                .map(node -> new WaitingCopy(
+                        primary.getGroupId(),
+                        node.name(),
+                        primary.getCopy().getStore().estimateCopyBytes()))
+                .toList();
+    }
+
     long findMaxSyncMillis() {
         long syncMillis = 0;
         for (FollowerProgress follower : followers.values()) {

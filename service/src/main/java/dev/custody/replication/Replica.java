@@ -64,6 +64,10 @@ final class Replica {
         return guard.isCopyKept();
     }
 
+    List<WaitingCopy> listWaitingCopies() {
+        return role instanceof Primary primary ? primary.getFollowers().listWaitingCopies() : List.of();
+    }
+
     LogReport createReport() {
         LogPosition lastPosition = copy.getLastPosition();
         return new LogReport(

@@ -109,6 +109,13 @@ public final class ReplicaManager {
                 .count();
     }
 
+    /** Lists the copies that wait for space, of the groups whose primary is here. */
+    public List<WaitingCopy> listWaitingCopies() {
+        return context.unsettledReplicas().stream()
+                .flatMap(replica -> replica.listWaitingCopies().stream())
+                .toList();
+    }
+
     /** Asks {@code nodeNames} what they hold of a group. The result has the reports that arrive within 5 s, by node. */
     public CompletableFuture<Map<String, CopyReport>> surveyCopies(Placement placement, List<String> nodeNames) {
         return context.surveys().collectReports(placement, nodeNames);

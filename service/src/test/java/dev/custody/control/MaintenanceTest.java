@@ -14,6 +14,7 @@ import dev.custody.model.RecoveryState;
 import dev.custody.replication.CopyReport;
 import dev.custody.replication.GroupRecovery;
 import dev.custody.replication.ReplicationMessage.LogReport;
+import dev.custody.replication.WaitingCopy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterEach;
@@ -171,6 +173,30 @@ class MaintenanceTest {
                 .untilAsserted(() -> assertThat(node.getCaches().listNodes())
                         .extracting(NodeStatus::capacityBytes)
                         .containsExactly(capacityBytes));
+    }
+
+    @Test
+    void publishesSmallestWaitingCopiesOfPrimaries() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        Placement created = createLedGroup(nodes.getFirst());
+        ZooKeeperRegion primary =
+                nodes.get(List.of("n1", "n2", "n3").indexOf(created.primary().name()));
+        ZooKeeperRegion spare = region.startNode("n4");
+        var waitingCopy = new WaitingCopy(created.groupId(), created.replicas().getLast(), 1);
+        Stream<WaitingCopy> largerCopies =
+                LongStream.range(2, 100).mapToObj(copyBytes -> new WaitingCopy(UUID.randomUUID(), "n4", copyBytes));
+
+        spare.setWaitingCopies(0, List.of(new WaitingCopy(created.groupId(), "n1", 2)));
+        primary.setWaitingCopies(0, largerCopies.toList());
+        primary.setWaitingCopies(1, List.of(waitingCopy));
+
+        RegionCaches caches = spare.getCaches();
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(() -> assertThat(caches.liveNodes().getValues().values())
+                        .flatExtracting(Znodes.Liveness::waitingCopies)
+                        .hasSize(WaitingCopies.MAX_PUBLISHED_COUNT + 1)
+                        .contains(waitingCopy));
+        assertThat(caches.collectWaitingCopies(caches.listPlacements())).containsExactly(waitingCopy);
     }
 
     @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.WaitingCopy;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaPlannerTest {
     private static final long CAPACITY_BYTES = 1000;
@@ -28,6 +29,7 @@ class ReplicaPlannerTest {
     private final Map<String, Placement> placements = new TreeMap<>();
     private final Map<String, String> racksByNode = new TreeMap<>();
     private final Map<UUID, Long> copyBytesByGroup = new HashMap<>();
+    private final List<WaitingCopy> waitingCopies = new ArrayList<>();
     private final Set<String> overdueNodes = new HashSet<>();
 
     @ParameterizedTest
@@ -263,19 +265,85 @@ class ReplicaPlannerTest {
         assertThat(countReplicas("n3") + countReplicas("n4")).isZero();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the controller does not learn that a copy waits for space",
-            withExceptions = AssertionError.class)
-    void replacesTargetThatTheGroupHasOutgrown() {
-        createLargeGroups(1, 150, 600);
-        nodes.remove("n0");
-        Placement placement = placements.get("g0");
-        storePlacement(placement.withReplicas("n1", List.of("n1", "n2", "n3")), List.of("n1", "n2"));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replacesTargetThatTheGroupHasOutgrown(boolean isSizePublished) {
+        startRepair(150, 600);
+        reportWaitingCopy("g0", "n3", 200);
+        if (!isSizePublished) {
+            copyBytesByGroup.clear();
+        }
 
         runUntilStable();
 
-        assertThat(countReplicas("n4")).isOne();
+        assertThat(placements.get("g0").replicas()).containsExactly("n1", "n2", "n4");
+    }
+
+    @Test
+    void keepsTargetOfPartlyStoredCopy() {
+        startRepair(150, 600);
+
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, 220", "250, 240"})
+    void keepsWaitingCopyUnlessItFitsOnNodeWithMoreSpace(long firstUsableMib, long secondUsableMib) {
+        startRepair(firstUsableMib, secondUsableMib);
+        reportWaitingCopy("g0", "n3", 200);
+
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @Test
+    void ignoresReportAboutInSyncMember() {
+        startRepair(150, 600);
+        reportWaitingCopy("g0", "n2", 200);
+
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @Test
+    void usesSpaceOfNodeOnWhichLargerCopyWaits() {
+        createLargeGroups(2, 150, 300);
+        nodes.remove("n0");
+        storePlacement(placements.get("g0").withReplicas("n1", List.of("n1", "n2", "n3")), List.of("n1", "n2"));
+        storePlacement(placements.get("g1").withReplicas("n1", List.of("n1", "n2", "n4")), List.of("n1", "n2"));
+        reportWaitingCopy("g0", "n3", 200);
+        reportWaitingCopy("g1", "n4", 400);
+
+        assertThat(planChanges()).singleElement().satisfies(change -> {
+            assertThat(change.groupName()).isEqualTo("g0");
+            assertThat(change.replicas()).contains("n4");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, n4", "true, false, n4", "false, true, n0", "false, false, n3"})
+    void redirectsWaitingDrainAndCancelsMoveThatWouldNotRestart(
+            boolean isDraining, boolean isSizePublished, String expectedNode) {
+        createLargeGroups(1, 150, 600);
+        putNode("n0", true, isDraining, 800 * MIB, 200 * MIB);
+        storePlacement(placements.get("g0").withReplicas("n1", List.of("n1", "n2", "n3")), List.of("n1", "n2", "n0"));
+        reportWaitingCopy("g0", "n3", 200);
+        if (!isSizePublished) {
+            copyBytesByGroup.clear();
+        }
+
+        runUntilStable();
+
+        assertThat(placements.get("g0").replicas()).containsExactly("n1", "n2", expectedNode);
+    }
+
+    /** The group has lost n0, and n3 is not yet in sync. See {@link #createLargeGroups} for the arguments. */
+    private void startRepair(long firstUsableMib, long secondUsableMib) {
+        createLargeGroups(1, firstUsableMib, secondUsableMib);
+        nodes.remove("n0");
+        storePlacement(placements.get("g0").withReplicas("n1", List.of("n1", "n2", "n3")), List.of("n1", "n2"));
+    }
+
+    private void reportWaitingCopy(String groupName, String nodeName, long copyMib) {
+        waitingCopies.add(new WaitingCopy(placements.get(groupName).groupId(), nodeName, copyMib * MIB));
     }
 
     /** Groups of 200 MiB are on n0 to n2. The arguments are the free space of n3 and n4 beyond their reserve of 100 MiB. */
@@ -329,7 +397,11 @@ class ReplicaPlannerTest {
 
     private List<Placement> planChanges() {
         return ReplicaPlanner.planChanges(
-                List.copyOf(nodes.values()), overdueNodes, List.copyOf(placements.values()), copyBytesByGroup);
+                List.copyOf(nodes.values()),
+                overdueNodes,
+                List.copyOf(placements.values()),
+                copyBytesByGroup,
+                waitingCopies);
     }
 
     private void runUntilStable() {

@@ -129,6 +129,41 @@ class FullReplicaTest extends GroupFixture {
         region.waitForConvergence();
     }
 
+    @Test
+    void reportsCopyWhileItWaitsForSpace() {
+        runForSeconds(30);
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        region.getNode("n3").getVolume().setCapacityBytes(16 << 10);
+        startNodes("n3");
+        runForSeconds(5);
+        assertEquals(List.of(), listWaitingNodes());
+
+        runForSeconds(15);
+        assertEquals(List.of("n3"), listWaitingNodes());
+
+        region.getNode("n3").getVolume().setCapacityBytes(LARGE_CAPACITY_BYTES);
+        runForSeconds(3);
+        assertEquals(List.of(), listWaitingNodes());
+    }
+
+    @Test
+    void reportsOutdatedCopyOnlyWhileTwoMembersRun() {
+        removeFullFollower();
+        leaveRoomForOneCopy("n3", 0);
+        assertEquals(List.of("n3"), listWaitingNodes());
+
+        cutPower("n2");
+        runForSeconds(30);
+
+        assertEquals(List.of(), listWaitingNodes());
+    }
+
+    private List<String> listWaitingNodes() {
+        return region.getNode("n1").getManager().listWaitingCopies().stream()
+                .map(WaitingCopy::nodeName)
+                .toList();
+    }
+
     /** Leaves n3 with a copy of every block, and further behind than the retained log reaches. */
     private void removeFullFollower() {
         region.commitWrites(groupId, 16);
