@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -240,6 +241,57 @@ final class BranchSpaceTest {
     }
 
     @Test
+    void needsNoSpaceInSecondCopyForDeltaThatBranchCompletesAfterSeal() {
+        ModelDisk southDisk = splitDuringCut();
+        setFreeBytes(2 * BRANCH_BYTES);
+        pair.link.setDropFilter(
+                message -> message instanceof DeltaChunk chunk && chunk.endAddress() == Blocks.END_ADDRESS);
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        String backupId = standDownSouth();
+
+        pair.link.setDropFilter(_ -> false);
+
+        pair.awaitStatus(north, status -> status.backupCount() == 1);
+        SplitFixture.checkContent(north, backupId, southDisk);
+    }
+
+    @Test
+    void needsNoSpaceInSecondCopyForOverwrittenBlocks() {
+        splitDuringCut();
+        pair.runJob(south, JobAction.RELEASE);
+        pair.runJob(south, JobAction.TAKEOVER);
+        ModelDisk southDisk = fillDisk(south, GROUP_NAME);
+        setFreeBytes(2 * BRANCH_BYTES);
+        pair.link.healPartitions();
+
+        String backupId = standDownSouth();
+
+        pair.awaitStatus(north, status -> status.backupCount() == 1);
+        SplitFixture.checkContent(north, backupId, southDisk);
+    }
+
+    @Test
+    void sendsSecondCopyThatFitsBeforeEarlierOneThatDoesNot() {
+        ModelDisk largeDisk = splitDuringCut();
+        setFreeBytes(BRANCH_BYTES);
+        pair.link.healPartitions();
+        String largeId = standDownSouth();
+        pair.awaitMirrored();
+        pair.runJob(south, JobAction.TAKEOVER);
+        var smallDisk = new ModelDisk(south, GROUP_NAME, null, new byte[BRANCH_BYTES]);
+        smallDisk.writeDenseRange(0, WRITE_BYTES);
+
+        String smallId = standDownSouth();
+
+        pair.awaitStatus(north, status -> status.backupCount() == 1);
+        SplitFixture.checkContent(north, smallId, smallDisk);
+        north.region().listNodes().forEach(SimulatedNode::freeVolume);
+        pair.awaitStatus(north, status -> status.backupCount() == 2);
+        SplitFixture.checkContent(north, largeId, largeDisk);
+    }
+
+    @Test
     void pausesSecondCopyDuringResync() {
         splitDuringCut();
         ModelDisk northDisk = fillDisk(north, GROUP_NAME);
@@ -266,6 +318,12 @@ final class BranchSpaceTest {
         pair.cutLink();
         pair.runJob(south, JobAction.TAKEOVER);
         return fillDisk(south, GROUP_NAME);
+    }
+
+    private String standDownSouth() {
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.runJob(north, JobAction.TAKEOVER);
+        return completeJob(south, JobAction.RESYNC, JobTarget.NONE).backupId();
     }
 
     private void mirrorBranch() {

@@ -38,15 +38,22 @@ import dev.custody.model.RefusalReason;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Offers a group's queued backups to the peer, one at a time, and plans the delta that each answer calls for. Offers and
  * answers travel in the custody reports, so a new primary in either region continues from its log.
  */
 public final class CopyQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyQueue.class);
+
     /** The peer's log and rewrites of a copy's chunks take space until its next checkpoints. */
     private static final long SHORTAGE_TIMEOUT_MILLIS = 5_000;
 
@@ -59,6 +66,12 @@ public final class CopyQueue {
 
     /** An automatic copy waits for as long as the peer has no room, and an operator's copy then overtakes it. */
     private boolean isAutomaticCopyRefused;
+
+    /** The backup whose automatic copy goes before a larger one, for which the peer has no space. */
+    private @Nullable String overtakingBackupId;
+
+    /** Counted only after a refusal, because that reads indexes. An estimate includes overwritten blocks. */
+    private final Map<UUID, Long> countedBytesByCopyId = new HashMap<>();
 
     /** A seal's copy waits for the job's other stand-downs. An offer is never withdrawn, which would discard its progress. */
     private boolean isOfferDeferred;
@@ -197,9 +210,7 @@ public final class CopyQueue {
         }
         long baseLayerId =
                 chooseBase(state, state.getCopies().findHistory(backupId)).layerId();
-        long requiredBytes = SpaceOverhead.addOverhead(ChangeSize.countChanges(
-                        context.getLayers(), baseLayerId, backup.layerId(), backup.layout(), context::reportCorruption)
-                .dataBytes());
+        long requiredBytes = SpaceOverhead.addOverhead(countDataBytes(baseLayerId, backup));
         String message =
                 "%s may have no space for backup %s, which needs up to %d bytes. It has %d available, before the job's other copies. Next: free space there"
                         .formatted(
@@ -235,6 +246,7 @@ public final class CopyQueue {
             return null;
         }
         StoredBackup backup = getBackup(copy);
+        Long countedBytes = countedBytesByCopyId.get(copy.copyId());
         return new CopyOffer(
                 copy.copyId(),
                 copy.baseSnapshotId(),
@@ -243,8 +255,10 @@ public final class CopyQueue {
                 copy.history().listSnapshotIds(),
                 copy.history().reseeded(),
                 copy.isAutomatic(),
-                ChangeSize.estimateChanges(context.getLayers(), copy.baseLayerId(), backup.layerId())
-                        .dataBytes(),
+                countedBytes != null
+                        ? countedBytes
+                        : ChangeSize.estimateChanges(context.getLayers(), copy.baseLayerId(), backup.layerId())
+                                .dataBytes(),
                 copy.restoreRequestId());
     }
 
@@ -268,7 +282,7 @@ public final class CopyQueue {
             case AWAITING_BRANCH -> sendBranchDelta(copy, report, peerNode);
             case COMPLETE, DELETED -> completeCopy(copy, progress);
             case UNUSABLE_BASE -> changeBase(copy);
-            case NO_SPACE, LIMIT_EXCEEDED -> handleRefusal(copy, progress.state(), nowMillis);
+            case NO_SPACE, LIMIT_EXCEEDED -> handleRefusal(copy, progress, nowMillis);
             case AWAITING_COMPARISON -> slot.closeTransfer();
         }
         DeltaTransfer transfer = slot.findTransfer();
@@ -380,16 +394,58 @@ public final class CopyQueue {
         context.propose(new GroupCommand.RebaseOutgoingCopy(replacement));
     }
 
-    private void handleRefusal(BackupCopies.Outgoing copy, CopyProgress.State state, long nowMillis) {
+    private void handleRefusal(BackupCopies.Outgoing copy, CopyProgress progress, long nowMillis) {
+        CopyProgress.State state = progress.state();
         if (copy.isAutomatic()) {
+            if (!isAutomaticCopyRefused) {
+                LOG.info(
+                        "group={}: the second copy of backup={} waits; the peer reports state={}",
+                        context.getGroupName(),
+                        copy.backupId(),
+                        state);
+            }
             isAutomaticCopyRefused = true;
             slot.closeTransfer();
+            // Another copy would discard what the peer has staged of this one.
+            if (state == CopyProgress.State.NO_SPACE && progress.stagedAddress() == 0) {
+                selectSmallestCopy();
+            }
         } else if (state == CopyProgress.State.NO_SPACE && !hasShortageTimedOut(copy, nowMillis)) {
             slot.closeTransfer();
         } else {
             CommandResult result = describeRefusal(copy.backupId(), state);
             finishCopy(copy, result.outcome(), result.reason(), result.message());
         }
+    }
+
+    /** Counts the data of one automatic copy per call, and selects the smallest once all are counted. */
+    private void selectSmallestCopy() {
+        List<BackupCopies.Outgoing> copies = context.getCommitted().getCopies().listOutgoing().stream()
+                .filter(BackupCopies.Outgoing::isAutomatic)
+                .toList();
+        countedBytesByCopyId
+                .keySet()
+                .retainAll(copies.stream().map(BackupCopies.Outgoing::copyId).collect(Collectors.toSet()));
+        String smallestBackupId = null;
+        long minBytes = Long.MAX_VALUE;
+        for (BackupCopies.Outgoing copy : copies) {
+            Long countedBytes = countedBytesByCopyId.get(copy.copyId());
+            if (countedBytes == null) {
+                countedBytesByCopyId.put(copy.copyId(), countDataBytes(copy.baseLayerId(), getBackup(copy)));
+                return;
+            }
+            if (countedBytes < minBytes) {
+                minBytes = countedBytes;
+                smallestBackupId = copy.backupId();
+            }
+        }
+        overtakingBackupId = smallestBackupId;
+    }
+
+    private long countDataBytes(long baseLayerId, StoredBackup backup) {
+        return ChangeSize.countChanges(
+                        context.getLayers(), baseLayerId, backup.layerId(), backup.layout(), context::reportCorruption)
+                .dataBytes();
     }
 
     private boolean hasShortageTimedOut(BackupCopies.Outgoing copy, long nowMillis) {
@@ -489,7 +545,13 @@ public final class CopyQueue {
     private BackupCopies.@Nullable Outgoing findCurrentCopy() {
         List<BackupCopies.Outgoing> copies = context.getCommitted().getCopies().listOutgoing();
         BackupCopies.Outgoing requested = isAutomaticCopyRefused ? findRequestedCopy() : null;
-        return requested != null || copies.isEmpty() ? requested : copies.getFirst();
+        if (requested != null || copies.isEmpty()) {
+            return requested;
+        }
+        return copies.stream()
+                .filter(copy -> copy.backupId().equals(overtakingBackupId) && copy.isAutomatic())
+                .findFirst()
+                .orElse(copies.getFirst());
     }
 
     private BackupCopies.@Nullable Outgoing findRequestedCopy() {

@@ -97,10 +97,11 @@ final class CopyTarget implements ChunkReceiver.Target {
         if (hasArrived(context.getCommitted(), offer)) {
             return new CopyProgress(offer.copyId(), State.DELETED, 0, List.of(), offerLogIndex);
         }
-        if (refusal != null) {
-            return new CopyProgress(offer.copyId(), refusal, 0, List.of(), offerLogIndex);
-        }
         BackupCopies.Incoming incoming = context.getCommitted().getCopies().findIncoming(offer.copyId());
+        if (refusal != null) {
+            long stagedAddress = incoming == null ? 0 : incoming.endAddress();
+            return new CopyProgress(offer.copyId(), refusal, stagedAddress, List.of(), offerLogIndex);
+        }
         return incoming == null
                 ? null
                 : new CopyProgress(offer.copyId(), State.STAGING, incoming.endAddress(), List.of(), offerLogIndex);
@@ -188,6 +189,12 @@ final class CopyTarget implements ChunkReceiver.Target {
                 && current.historyIds().contains(staging.delta().targetId())
                 && canBranchGrow.getAsBoolean()) {
             return State.AWAITING_BRANCH;
+        }
+        // The size of a copy from an older base includes the data that the branch already stores.
+        if (!hasBegun
+                && continuesBranch(current)
+                && !current.baseSnapshotId().equals(state.getBranch().findNewestId())) {
+            return State.UNUSABLE_BASE;
         }
         boolean hasSpace = current.automatic()
                 ? budget.hasSpareSpace(context.getLog(), hasBegun ? 0 : current.dataBytes())
