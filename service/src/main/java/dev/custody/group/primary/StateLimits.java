@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * No limit refuses a takeover or a deletion, or the stand-down of a group without backups.
  */
 public record StateLimits(PrimaryContext context) {
-    private static final int MAX_BACKUP_COUNT = 200;
+    public static final int MAX_BACKUP_COUNT = 200;
     private static final long MAX_STATE_BYTES = 16 << 20;
 
     /** Stand-downs have room above all other changes. */
-    private static final int MAX_STAND_DOWN_BACKUP_COUNT = 256;
+    public static final int MAX_STAND_DOWN_BACKUP_COUNT = 256;
 
     private static final long MAX_STAND_DOWN_STATE_BYTES = 24 << 20;
 

@@ -5,6 +5,7 @@ import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.Deadline;
+import dev.custody.group.primary.StateLimits;
 import dev.custody.lab.check.history.Event;
 import dev.custody.lab.check.history.Event.CustodyLog;
 import dev.custody.lab.check.history.Event.FinalImage;
@@ -12,6 +13,7 @@ import dev.custody.lab.local.Polling;
 import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Protection;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -76,7 +78,11 @@ final class GroupAudit {
         if (survivor.state() == CustodyState.RELEASED) {
             jobs.runRequest(survivorRegion, JobAction.TAKEOVER, false);
         } else if (loser.state() != CustodyState.STANDBY) {
-            jobs.standDown(context.getPeerRegion(survivorRegion));
+            String loserRegion = context.getPeerRegion(survivorRegion);
+            if (context.readDetail(group, loserRegion).backups().size() >= StateLimits.MAX_STAND_DOWN_BACKUP_COUNT) {
+                deleteCheckedBackup(loserRegion);
+            }
+            jobs.standDown(loserRegion);
         } else if (survivor.protection() == Protection.PROTECTED
                 && (!requiresZeroAge || Objects.equals(survivor.ageSeconds(), 0.0))
                 && !survivor.splitBrainRisk()
@@ -115,11 +121,34 @@ final class GroupAudit {
         Deadline deadline = new Deadline(RecordingContext.STALL_TIMEOUT);
         while (!missingIds.isEmpty() && !deadline.hasExpired()) {
             Polling.sleepFor(RecordingContext.RETRY_INTERVAL);
-            context.readDetail(group, context.getPeerRegion(region))
-                    .backups()
-                    .forEach(copy -> missingIds.remove(copy.id()));
+            List<BackupView> copies =
+                    context.readDetail(group, context.getPeerRegion(region)).backups();
+            copies.forEach(copy -> missingIds.remove(copy.id()));
+            if (!missingIds.isEmpty() && copies.size() >= StateLimits.MAX_BACKUP_COUNT) {
+                deleteCheckedBackup(context.getPeerRegion(region));
+            }
         }
         context.history.appendEvent(new Event.AwaitedCopies(group, region, missingIds));
+    }
+
+    /**
+     * Tries to delete one backup in a region that has reached a limit on their number. That excuses no check: the backup is
+     * read first, and a stand-down's is chosen only if both regions store it.
+     */
+    private void deleteCheckedBackup(String region) throws IOException {
+        List<String> peerIds = context.readDetail(group, context.getPeerRegion(region)).backups().stream()
+                .map(BackupView::id)
+                .toList();
+        List<BackupView> candidates = context.readDetail(group, region).backups().stream()
+                .filter(backup ->
+                        !backup.held() && (backup.cause() != Backup.Cause.STAND_DOWN || peerIds.contains(backup.id())))
+                .toList();
+        if (!candidates.isEmpty()) {
+            BackupView backup = candidates.get(random.nextInt(candidates.size()));
+            context.recordBackupImage(backup, random);
+            jobs.runToCompletion(
+                    jobs.createRequest(region, JobAction.DELETE_BACKUP, JobTarget.selectBackup(backup.id())));
+        }
     }
 
     private void recordBackupsAndLog(String region) throws IOException {
