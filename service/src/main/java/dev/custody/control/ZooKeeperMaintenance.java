@@ -183,7 +183,8 @@ record ZooKeeperMaintenance(
                                 nodes,
                                 Set.of(),
                                 List.copyOf(idlePlacements.values()),
-                                caches.collectCopyBytes(placements))
+                                caches.collectCopyBytes(placements),
+                                List.of())
                         .stream()
                         .allMatch(change -> change.replicas()
                                 .containsAll(requireNonNull(idlePlacements.get(change.groupId()))
