@@ -41,7 +41,7 @@ public interface Maintenance {
      */
     List<String> listStallingNodes(List<Placement> placements);
 
-    /** Returns the cause and the next step for each draining node whose remaining replicas have no target. It does not block. */
+    /** Returns the cause and the next step for each draining node whose remaining replicas have no target with space. It does not block. */
     Map<String, String> describeBlockedDrains();
 
     /**

@@ -13,6 +13,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.CopyReport;
 import dev.custody.replication.GroupRecovery;
+import dev.custody.replication.WaitingCopy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -147,7 +148,16 @@ record ZooKeeperMaintenance(
         Map<String, String> descriptions = new TreeMap<>();
         List<NodeStatus> nodes = caches.listNodesByReachability();
         for (NodeStatus node : nodes) {
-            if (!LoadTable.isCandidate(node) && node.replicaCount() > 0 && isDrainBlocked(node.name(), nodes)) {
+            if (LoadTable.isCandidate(node)) {
+                continue;
+            }
+            List<String> targetNames = listFullTargets(node.name());
+            if (!targetNames.isEmpty()) {
+                descriptions.put(
+                        node.name(),
+                        "copies of its replicas wait for space on %s. Next: free space there, or add a storage node"
+                                .formatted(NameLists.abbreviateNames(targetNames)));
+            } else if (node.replicaCount() > 0 && isDrainBlocked(node.name(), nodes)) {
                 descriptions.put(
                         node.name(),
                         "no other running storage node has space for %d of its replicas. Next: free space, or add or start a storage node"
@@ -155,6 +165,20 @@ record ZooKeeperMaintenance(
             }
         }
         return descriptions;
+    }
+
+    /** Lists the chosen targets that lack the space for a group which is leaving {@code nodeName}. */
+    private List<String> listFullTargets(String nodeName) {
+        List<Placement> placements = caches.listPlacements().stream()
+                .filter(placement -> !placement.replicas().contains(nodeName)
+                        && placement.inSync().stream()
+                                .anyMatch(member -> member.name().equals(nodeName)))
+                .toList();
+        return caches.collectWaitingCopies(placements).stream()
+                .map(WaitingCopy::nodeName)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Plans as if no copy were in progress, because a move that only waits for its turn needs no operator. */

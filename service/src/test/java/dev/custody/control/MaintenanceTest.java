@@ -423,6 +423,27 @@ class MaintenanceTest {
     }
 
     @Test
+    void namesDrainWhoseChosenTargetLacksSpace() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        Placement led = createLedGroup(nodes.getFirst());
+        ZooKeeperRegion primary =
+                nodes.get(List.of("n1", "n2", "n3").indexOf(led.primary().name()));
+        region.startNode("n4");
+        Maintenance maintenance = createMaintenance(primary);
+        maintenance.setDraining("n3", true, false);
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> primary.findPlacement(GROUP_NAME).replicas().contains("n4"));
+        assertThat(maintenance.describeBlockedDrains()).isEmpty();
+
+        primary.setWaitingCopies(0, List.of(new WaitingCopy(led.groupId(), "n4", 1L << 40)));
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(maintenance.describeBlockedDrains().get("n3"))
+                                .contains("wait for space on n4"));
+    }
+
+    @Test
     void refusesRegionRecoveryWhosePlanDiffersFromConfirmedOne(@TempDir Path directory) throws Exception {
         ZooKeeperRegion node = region.startNode("n1");
         try (var ensemble = new TestEnsemble(directory, "a", "b", "c")) {
