@@ -100,6 +100,12 @@ final class GroupRoutes {
                     ApiError.Code.UNAVAILABLE,
                     "group \"%s\" cannot be compared with its fork snapshot: %s".formatted(groupName, diff.error()));
         }
+        if (diff.originBackupId() != null) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "group \"%s\" cannot be compared until it has been copied from backup %s. Next: custody group show %s"
+                            .formatted(groupName, diff.originBackupId(), groupName));
+        }
         return new GroupDiff(
                 region.getName(),
                 groupName,

@@ -10,7 +10,6 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.rpc.GroupReply;
-import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
@@ -104,14 +103,12 @@ record GroupDescriber(
                 context.getCommitted().getLogIndex());
     }
 
-    /** The data that a restored group still reads from its backup is on its disks, and not in its layers. */
     private ChangeSize addUncopiedData(ChangeSize size) {
         GroupState state = context.getCommitted();
-        CloneOrigin origin = state.getOrigin();
-        return origin == null
+        long uncopiedBytes = state.getUncopiedBytes();
+        return uncopiedBytes == 0
                 ? size
-                : new ChangeSize(
-                                size.changedBytes() + origin.uncopiedBytes(), size.dataBytes() + origin.uncopiedBytes())
+                : new ChangeSize(size.changedBytes() + uncopiedBytes, size.dataBytes() + uncopiedBytes)
                         .limitToDisks(state.getChain().getLayout());
     }
 

@@ -168,7 +168,8 @@ final class FakeRegion implements Region, GroupClient {
                 new GroupReply.Diff(
                         null,
                         new UUID(1, 1),
-                        List.of(new GroupReply.DiskDiff("a", 8192, 4096), new GroupReply.DiskDiff("b", 4096, 0)));
+                        List.of(new GroupReply.DiskDiff("a", 8192, 4096), new GroupReply.DiskDiff("b", 4096, 0)),
+                        null);
             case GroupRequest.Attach attach ->
                 new GroupReply.Attached(
                         null,

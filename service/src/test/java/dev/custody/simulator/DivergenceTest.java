@@ -78,6 +78,6 @@ class DivergenceTest {
         assertThat(status.forkSnapshot()).isNull();
         assertThat(status.lagSeconds()).isNull();
         assertThat(pair.north.awaitReply(GROUP_NAME, new GroupRequest.DiffWithFork()))
-                .isEqualTo(new Diff(null, null, List.of()));
+                .isEqualTo(new Diff(null, null, List.of(), null));
     }
 }

@@ -9,6 +9,9 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.PeerBranchStatus;
+import dev.custody.model.RefusalReason;
+import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,63 @@ final class RestoredSeedingTest {
 
         assertThat(pair.north.awaitDetail(CLONE_NAME).status().divergedDataBytes())
                 .isEqualTo(DATA_BYTES);
+    }
+
+    @Test
+    void countsNoHoleAsDiverged() {
+        pair.cutLink();
+        restoreBelow(DISK_MIB);
+
+        assertThat(pair.north.awaitDetail(CLONE_NAME).status().divergedBytes()).isEqualTo(DATA_BYTES);
+        assertThat(diffClone().disks().getLast().divergedBytes()).isEqualTo(DATA_BYTES);
+    }
+
+    @Test
+    void comparesNothingWhileDataIsUncopied() {
+        restoreBelow(1);
+
+        assertThat(diffClone().disks()).isEmpty();
+        assertThat(diffClone().originBackupId()).isEqualTo(backupId);
+    }
+
+    @Test
+    void countsNoUncopiedDataAsHeldByPeer() {
+        splitUncopiedClone();
+
+        PeerBranchStatus branch = pair.north.awaitStatus(CLONE_NAME).peerBranch();
+        assertThat(branch.mirroredBytes()).isZero();
+        assertThat(branch.remainingBytes()).isEqualTo(DATA_BYTES);
+    }
+
+    @Test
+    void refusesResyncIfUncopiedDataDoesNotFit() {
+        splitUncopiedClone();
+        pair.north.runJob(CLONE_NAME, JobAction.TAKEOVER, true, JobTarget.NONE);
+        for (SimulatedNode node : pair.south.region().listNodes()) {
+            node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes() + DATA_BYTES / 2);
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(pair.south
+                        .runJob(CLONE_NAME, JobAction.RESYNC, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.INSUFFICIENT_SPACE);
+    }
+
+    private void splitUncopiedClone() {
+        pair.cutLink();
+        restoreBelow(1);
+        pair.south.region().placeGroup(CLONE_NAME);
+        pair.south.awaitReply(
+                CLONE_NAME,
+                new GroupRequest.ApplySpec(pair.north.awaitDetail(CLONE_NAME).spec(), false));
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(pair.north.awaitStatus(CLONE_NAME).splitBrainRisk()).isTrue();
+    }
+
+    private GroupReply.Diff diffClone() {
+        return pair.north.awaitReply(CLONE_NAME, new GroupRequest.DiffWithFork());
     }
 
     private void restoreBelow(int endMib) {

@@ -125,25 +125,32 @@ public final class CloneBlocks {
         otherGroups.callUntilAnswered(
                 origin.groupName(),
                 request,
-                reply -> context.runWhenAdmitted(() -> {
-                    if (!isCurrent(origin)) {
-                        onCopied.accept(new CopiedRange(startAddress, List.of()));
-                        return;
-                    }
-                    long limit = reply.error() == null
-                                    && context.getLog()
-                                            .requestSpace(reply.blocks().getBytes().length)
-                            ? maxEndAddress
-                            : minEndAddress;
-                    if (reply.error() != null || limit == startAddress) {
-                        retryLater(() ->
-                                copyBlocks(origin, diskNumber, startAddress, minEndAddress, maxEndAddress, onCopied));
-                    } else {
-                        long endAddress = Math.min(limit, Blocks.toEndAddress(diskNumber, reply.endOffset()));
-                        runUntilReadable(new Copy(
-                                origin, diskNumber, reply.blocks(), startAddress, endAddress, onCopied)::proposeGaps);
-                    }
-                }));
+                reply ->
+                        context.runWhenAdmitted(() -> {
+                            if (!isCurrent(origin)) {
+                                onCopied.accept(new CopiedRange(startAddress, List.of()));
+                                return;
+                            }
+                            long limit = reply.error() == null
+                                            && context.getLog()
+                                                    .requestSpace(reply.blocks().getBytes().length)
+                                    ? maxEndAddress
+                                    : minEndAddress;
+                            if (reply.error() != null || limit == startAddress) {
+                                retryLater(() -> copyBlocks(
+                                        origin, diskNumber, startAddress, minEndAddress, maxEndAddress, onCopied));
+                            } else {
+                                long endAddress = Math.min(limit, Blocks.toEndAddress(diskNumber, reply.endOffset()));
+                                runUntilReadable(new Copy(
+                                        origin,
+                                        diskNumber,
+                                        reply.blocks(),
+                                        startAddress,
+                                        minEndAddress,
+                                        endAddress,
+                                        onCopied)::proposeGaps);
+                            }
+                        }));
     }
 
     /** Returns whether {@code origin} will still be the group's origin when the next entry is applied. */
@@ -185,6 +192,7 @@ public final class CloneBlocks {
         private final CloneOrigin origin;
         private final int diskNumber;
         private final BlockBatch blocks;
+        private final long minEndAddress;
         private final long endAddress;
         private final Consumer<CopiedRange> onCopied;
         private long address;
@@ -194,12 +202,14 @@ public final class CloneBlocks {
                 int diskNumber,
                 BlockBatch blocks,
                 long startAddress,
+                long minEndAddress,
                 long endAddress,
                 Consumer<CopiedRange> onCopied) {
             this.origin = origin;
             this.diskNumber = diskNumber;
             this.blocks = blocks;
             this.address = startAddress;
+            this.minEndAddress = minEndAddress;
             this.endAddress = endAddress;
             this.onCopied = onCopied;
         }
@@ -213,9 +223,12 @@ public final class CloneBlocks {
                     return;
                 }
                 Extent range = new Extent(gap.startAddress(), unclaimedEnd, false);
-                copyClaims.add(range);
-                context.propose(new GroupCommand.FillGap(context.getLoop().getWallClockMillis()), selectRange(range));
-                context.getLog().runAfterCommit(() -> releaseClaim(copyClaims, range));
+                BlockBatch batch = selectRange(range);
+                if (!batch.listExtents().isEmpty()) {
+                    copyClaims.add(range);
+                    context.propose(new GroupCommand.FillGap(context.getLoop().getWallClockMillis()), batch);
+                    context.getLog().runAfterCommit(() -> releaseClaim(copyClaims, range));
+                }
                 address = unclaimedEnd;
             }
             var copied = new CopiedRange(endAddress, blocks.listExtents());
@@ -226,7 +239,18 @@ public final class CloneBlocks {
             return isCurrent(origin) ? findGap(diskNumber, address, endAddress) : null;
         }
 
-        /** Holes become zero extents, so that the whole range ceases to be a gap. Checksums are carried over. */
+        /**
+         * A zero extent counts as a write, so a hole becomes one only below {@link #minEndAddress}, where a client is about
+         * to write. Any other hole remains a gap until {@link CloneOrigin#copiedAddress} passes it.
+         */
+        private void addHole(List<Extent> extents, long holeStartAddress, long holeEndAddress) {
+            long limit = Math.min(holeEndAddress, minEndAddress);
+            if (holeStartAddress < limit) {
+                extents.add(new Extent(holeStartAddress, limit, true));
+            }
+        }
+
+        /** Checksums are carried over. */
         private BlockBatch selectRange(Extent range) {
             List<Extent> extents = new ArrayList<>();
             int skippedBlockCount = 0;
@@ -237,17 +261,13 @@ public final class CloneBlocks {
                 long end = Math.clamp(range.endAddress(), extent.startAddress(), extent.endAddress());
                 skippedBlockCount += (int) (start - extent.startAddress());
                 if (start < end) {
-                    if (position < start) {
-                        extents.add(new Extent(position, start, true));
-                    }
+                    addHole(extents, position, start);
                     extents.add(new Extent(start, end, false));
                     blockCount += (int) (end - start);
                     position = end;
                 }
             }
-            if (position < range.endAddress()) {
-                extents.add(new Extent(position, range.endAddress(), true));
-            }
+            addHole(extents, position, range.endAddress());
             int firstIndex = skippedBlockCount;
             int[] checksums = IntStream.range(0, blockCount)
                     .map(index -> blocks.getChecksum(firstIndex + index))

@@ -70,7 +70,11 @@ public final class CloneRequests implements GapGuard {
         }
         CloneOrigin origin = getOrigin();
         Attachment originDisk = origin.attachDisk(diskNumber);
-        if (gap.equals(toRange(diskNumber, request.offset(), endOffset)) && endOffset <= originDisk.sizeBytes()) {
+        if (request.offset() >= originDisk.sizeBytes()) {
+            // The disk has grown, and the gap is the block in which the origin ends.
+            handler.handleRequest(request, respond, retryLater);
+        } else if (gap.equals(toRange(diskNumber, request.offset(), endOffset))
+                && endOffset <= originDisk.sizeBytes()) {
             askOrigin(
                     origin, new GroupRequest.Read(originDisk, request.offset(), request.length()), respond, retryLater);
         } else {

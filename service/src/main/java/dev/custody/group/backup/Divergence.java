@@ -4,6 +4,7 @@ import dev.custody.group.primary.ChangeCounter;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
@@ -11,6 +12,7 @@ import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
+import dev.custody.model.Names;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import java.time.Duration;
@@ -135,10 +137,15 @@ public final class Divergence {
     public void diffWithFork(Consumer<GroupReply> respond) {
         context.getLog().runUnderLease(() -> {
             GroupState state = context.getCommitted();
+            CloneOrigin origin = state.getOrigin();
+            if (origin != null && !Names.isDrillName(context.getGroupName())) {
+                respond.accept(new GroupReply.Diff(null, null, List.of(), origin.backupId()));
+                return;
+            }
             SnapshotChain.Retained fork = state.findLikelyFork();
             Layout layout = state.getChain().getLayout();
             if (fork == null || layout == null) {
-                respond.accept(new GroupReply.Diff(null, null, List.of()));
+                respond.accept(new GroupReply.Diff(null, null, List.of(), null));
                 return;
             }
             LayerComparison comparison = new LayerComparison(
@@ -152,8 +159,8 @@ public final class Divergence {
                         comparison,
                         state.getChain().getHeadLayerId(),
                         () -> respond.accept(
-                                new GroupReply.Diff(null, fork.snapshot().id(), comparison.listResults())),
-                        () -> respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of())));
+                                new GroupReply.Diff(null, fork.snapshot().id(), comparison.listResults(), null)),
+                        () -> respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of(), null)));
             });
         });
     }

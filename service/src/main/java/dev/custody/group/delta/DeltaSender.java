@@ -131,10 +131,11 @@ public final class DeltaSender {
         GroupState state = context.getCommitted();
         long headLayerId = state.getChain().getHeadLayerId();
         PeerRecord peer = state.getCustody().peer();
-        return state.getCustody().splitBrainRisk() || (peer != null && peer.atFork())
+        long writtenBytes = state.getCustody().splitBrainRisk() || (peer != null && peer.atFork())
                 ? ChangeSize.computeDataBytes(context.getLayers(), baseLayerId, headLayerId)
                 : ChangeSize.estimateChanges(context.getLayers(), baseLayerId, headLayerId)
                         .dataBytes();
+        return writtenBytes + state.getUncopiedBytes();
     }
 
     /** Counts the data since {@code forkSnapshotId}, unless that is null. {@code callback} receives a report's correction. */
@@ -147,8 +148,12 @@ public final class DeltaSender {
         (isFullCopy ? fullCopyCounter : deltaCounter)
                 .countChanges(
                         COUNT_TIMEOUT,
-                        size -> callback.accept(report ->
-                                size == null ? report : report.withCountedBytes(isFullCopy, size.dataBytes())));
+                        size -> callback.accept(report -> size == null
+                                ? report
+                                : report.withCountedBytes(
+                                        isFullCopy,
+                                        size.dataBytes()
+                                                + context.getCommitted().getUncopiedBytes())));
     }
 
     /**

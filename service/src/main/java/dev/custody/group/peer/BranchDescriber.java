@@ -32,7 +32,7 @@ record BranchDescriber(PrimaryContext context, WriteTimes writeTimes) {
                         mirrored.layerId(),
                         state.getChain().getHeadLayerId())
                 .dataBytes();
-        long remainingBytes = Math.clamp(unmirroredBytes - stagedBytes, 0, divergedBytes);
+        long remainingBytes = Math.clamp(unmirroredBytes + state.getUncopiedBytes() - stagedBytes, 0, divergedBytes);
         Double ageSeconds = isPeerReachable && writeTimes.isAgeKnownAfter(mirrored.layerId())
                 ? writeTimes.measureAgeAfter(mirrored.layerId()) / 1000.0
                 : null;

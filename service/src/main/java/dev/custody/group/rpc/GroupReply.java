@@ -107,12 +107,14 @@ public sealed interface GroupReply {
             @Wire(4) @Stored("requestId") String requestId,
             @Wire(5) @Stored("operator") String operator) {}
 
-    /** {@code forkSnapshot} is null, and {@code disks} empty, if the regions retain no common snapshot. */
+    /** {@code forkSnapshot} is null, and {@code disks} empty, if the regions retain no common snapshot, or the group is still being copied from {@code originBackupId}. */
     @Wire(3)
     record Diff(
             @Wire(1) @Nullable DiskError error,
             @Wire(2) @Nullable UUID forkSnapshot,
-            @Wire(3) List<DiskDiff> disks) implements GroupReply {}
+            @Wire(3) List<DiskDiff> disks,
+            @Wire(4) @Nullable String originBackupId)
+            implements GroupReply {}
 
     record DiskDiff(
             @Wire(1) String diskName,

@@ -198,6 +198,12 @@ public final class GroupState {
         return clone.getOrigin();
     }
 
+    /** The data that a restored group still reads from its backup is on its disks, and not in its layers. */
+    public long getUncopiedBytes() {
+        CloneOrigin origin = getOrigin();
+        return origin == null ? 0 : origin.uncopiedBytes();
+    }
+
     /** Lists the origins that have not confirmed the release of their backup. */
     public List<CloneOrigin> listFormerOrigins() {
         return clone.listFormerOrigins();
