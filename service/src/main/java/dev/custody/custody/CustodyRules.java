@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The preconditions of custody changes. Each check returns a refusal, or null if the change is allowed. */
 public record CustodyRules(String groupName, RegionPair regions) {
+    private static final String NEW_REQUEST_ADVICE =
+            ". Next: custody group show {group}, then repeat the command with a new request ID";
+
     /**
      * Checks a takeover. A region that already holds custody may always raise its epoch.
      *
@@ -150,12 +153,15 @@ public record CustodyRules(String groupName, RegionPair regions) {
         return null;
     }
 
-    /** {@code expectedPeerEpoch} is the one that the client saw at submission, or null. */
+    /** {@code expectedPeerEpoch} is the last one known at submission, which may already have been outdated, or null. */
     public @Nullable Refusal checkPeerEpoch(PeerRecord peer, @Nullable Long expectedPeerEpoch) {
         return expectedPeerEpoch == null || expectedPeerEpoch == peer.custody().epoch()
                 ? null
-                : refuseChangedCustody(
-                        "{peer} was at epoch " + expectedPeerEpoch + " and is now " + describe(peer.custody()));
+                : refuse(
+                        EPOCH_CHANGED,
+                        "{peer} was last seen at epoch " + expectedPeerEpoch
+                                + " when this request was submitted, and is now " + describe(peer.custody())
+                                + NEW_REQUEST_ADVICE);
     }
 
     public @Nullable Refusal checkSpace(long requiredBytes, long availableBytes) {
@@ -178,9 +184,7 @@ public record CustodyRules(String groupName, RegionPair regions) {
 
     private Refusal refuseChangedCustody(String change) {
         return refuse(
-                EPOCH_CHANGED,
-                "custody has changed since this request was submitted: " + change
-                        + ". Next: custody group show {group}, then repeat the command with a new request ID");
+                EPOCH_CHANGED, "custody has changed since this request was submitted: " + change + NEW_REQUEST_ADVICE);
     }
 
     private Refusal refuseDuringStandDown() {

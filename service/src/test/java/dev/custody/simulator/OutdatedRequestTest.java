@@ -94,6 +94,7 @@ class OutdatedRequestTest {
                 .result();
 
         assertThat(result.reason()).isEqualTo(expectedReason);
+        assertThat(result.message()).as("both takeovers precede the request").doesNotContain("changed since");
     }
 
     private Outcome applySpec(GroupRequest.ApplySpec request) {
