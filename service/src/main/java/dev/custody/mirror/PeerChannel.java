@@ -124,8 +124,20 @@ public final class PeerChannel {
         return isRecent;
     }
 
-    /** Returns whether enough of the peer's replicas for a commit send heartbeats. */
-    public boolean reachesPeerQuorum() {
+    /**
+     * Returns false only if heartbeats rule out a commit in the peer region. A report omits followers that are backlogged or
+     * catching up, and a new primary has no report, so any reachable node may hold a replica.
+     */
+    public boolean mayReachPeerQuorum() {
+        return link.listNodes().stream().filter(link::isReachable).count() > 1
+                && peerReplicaNodes.stream()
+                                .filter(nodeName -> !link.isReachable(nodeName))
+                                .count()
+                        <= 1;
+    }
+
+    /** Returns whether enough of the replicas in the peer's last report for a commit send heartbeats. */
+    private boolean reachesPeerQuorum() {
         return peerReplicaNodes.stream().filter(link::isReachable).count() > 1;
     }
 

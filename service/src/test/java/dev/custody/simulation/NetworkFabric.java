@@ -88,6 +88,7 @@ public final class NetworkFabric {
     private double duplicationProbability;
     private double reorderingProbability;
     private Predicate<Message> dropFilter = _ -> false;
+    private UnaryOperator<Message> messageTransform = UnaryOperator.identity();
     private Predicate<Message> lateDuplicateFilter = _ -> false;
     private Duration lateDuplicateDelay = Duration.ZERO;
     private WireCodec codec;
@@ -123,6 +124,11 @@ public final class NetworkFabric {
     /** Drops the messages that match {@code filter}, which sees every message sent. */
     public void setDropFilter(Predicate<Message> filter) {
         dropFilter = filter;
+    }
+
+    /** Replaces each message that is sent by the result of {@code transform}. */
+    public void setMessageTransform(UnaryOperator<Message> transform) {
+        messageTransform = transform;
     }
 
     /** Sends each message that matches {@code filter} a second time after {@code delay}, so whole exchanges are replayed. */
@@ -261,7 +267,7 @@ public final class NetworkFabric {
 
         private void sendCopy(String nodeName, Message message, UnaryOperator<Message> wrapper) {
             sentMessageCount++;
-            Message copy = copyThroughCodec(WireCodec.copyIfDetached(message));
+            Message copy = copyThroughCodec(WireCodec.copyIfDetached(messageTransform.apply(message)));
             if (copy.getDetachedBlocks() != null) {
                 // No receiver gets this copy, so none would recycle its buffer.
                 copy.getDetachedBlocks().moveToHeap();

@@ -124,6 +124,54 @@ final class PartialLinkFaultTest {
         assertThat(write).isNotDone();
     }
 
+    /** A report omits backlogged followers. A wrong MTU then cuts the primary off inside its region, but not on the link. */
+    @Test
+    void holdsWritesAfterTheStandbySlowlyReplacesItsPrimaryUnderLoad() {
+        pair.enableAutomaticTakeover(Duration.ofHours(1));
+        String faultyNode = pair.findPrimary(pair.south).getName();
+        List<String> followerNodes = pair.listFollowers(pair.south).stream()
+                .map(SimulatedNode::getName)
+                .toList();
+        NetworkFabric network = pair.south.region().getNetwork();
+        network.setMessageTransform(PartialLinkFaultTest::markCreditWithheld);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.awaitMirrored();
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+
+        network.setDropFilter(PartialLinkFaultTest::carriesAppendAck);
+        network.partitionNodes(List.of(faultyNode), followerNodes);
+        pair.scheduler.runFor(Duration.ofSeconds(43));
+        network.setDropFilter(_ -> false);
+        pair.scheduler.runFor(Duration.ofSeconds(18));
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(write).isNotDone();
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitWrite(write);
+    }
+
+    /** The sender's new primary has no report that names the standby's replicas. */
+    @Test
+    void holdsWritesOnANewPrimaryWhileTheStandbySlowlyReplacesItsOwn() {
+        pair.enableAutomaticTakeover(Duration.ofHours(1));
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+
+        pair.south.region().getNetwork().setDropFilter(PartialLinkFaultTest::carriesAppendAck);
+        pair.findPrimary(pair.south).crash();
+        pair.findPrimary(pair.north).crash();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(33));
+        assertThat(write).isNotDone();
+
+        pair.scheduler.runFor(Duration.ofSeconds(17));
+        assertThat(write).as("a standby that never answers counts as cut off").isDone();
+    }
+
     @Test
     void keepsHoldingWritesWhileTheSenderHandsOver() {
         pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
@@ -343,6 +391,20 @@ final class PartialLinkFaultTest {
     private static boolean carriesAppendAck(Message message) {
         return message instanceof ReplicationMessage.ReplicationBatch batch
                 && batch.messages().stream().anyMatch(ReplicationMessage.AppendAck.class::isInstance);
+    }
+
+    /** Returns the message as a node with a backlogged store would send it. */
+    private static Message markCreditWithheld(Message message) {
+        return message instanceof ReplicationMessage.ReplicationBatch batch
+                ? new ReplicationMessage.ReplicationBatch(
+                        batch.receiverBootId(),
+                        batch.sentByteCount(),
+                        batch.creditedByteCount(),
+                        batch.availableBytes(),
+                        batch.messages(),
+                        true,
+                        batch.extendedBytes())
+                : message;
     }
 
     private void injectFault(NodeFault fault) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.GroupSpec.RpoPolicy;
 import dev.custody.model.JobAction;
@@ -145,6 +146,51 @@ final class StrictPolicyTest {
 
         pair.cutLink();
         pair.awaitWrite(write);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STRICT, false", "STRICT, true", "ENFORCE, false", "ENFORCE, true"})
+    void keepsHoldingWritesForAFullStandbyThroughATakeoverUntilACut(RpoPolicy policy, boolean releasesFirst) {
+        applyPolicy(policy);
+        startOutage(Outage.STANDBY_FULL);
+        exceedObjective(pair.north);
+        if (releasesFirst) {
+            releaseGroup();
+        }
+
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        CompletableFuture<Void> write = startHeldWrite();
+
+        pair.cutLink();
+        pair.awaitWrite(write);
+    }
+
+    @Test
+    void defaultPolicyAcknowledgesNoHeldWriteAtAReleaseBesideAFullStandby() {
+        applyPolicy(RpoPolicy.ENFORCE);
+        Runnable endOutage = startOutage(Outage.STANDBY_FULL);
+        exceedObjective(pair.north);
+        CompletableFuture<Void> write = startHeldWrite();
+
+        releaseGroup();
+        assertThat(write).isNotDone();
+
+        endOutage.run();
+        pair.awaitWrite(write);
+    }
+
+    @Test
+    void defaultPolicyKeepsHoldingWritesOfANewGroupThroughATakeover() {
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.north.region().placeGroup("new");
+        pair.north.awaitReply("new", new GroupRequest.ApplySpec(Deployment.createSpec("new", 60_000, false), false));
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+
+        pair.north.runJob("new", JobAction.TAKEOVER, false, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(pair.north.awaitStatus("new").epoch()).isGreaterThan(1);
+        assertThat(pair.north.awaitStatus("new").writeRestriction()).isEqualTo(WriteRestriction.HELD);
     }
 
     @Test
@@ -391,6 +437,13 @@ final class StrictPolicyTest {
     private void applyPolicy(RpoPolicy policy) {
         GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
         pair.north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replacePolicy(spec, policy), false));
+    }
+
+    /** Does not wait for the job, which needs the final snapshot to arrive. */
+    private void releaseGroup() {
+        pair.north.operator().submitJob(JobAction.RELEASE, false, pair.north.awaitStatus(GROUP_NAME));
+        pair.awaitStatus(pair.north, status -> status.state() == CustodyState.RELEASED);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
     }
 
     private void exceedObjective(Site site) {

@@ -75,10 +75,12 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         long epoch = getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
         StoredBackup backup = context.getProposed().findRecoveryBackup();
         String backupId = backup == null ? null : backup.label().id();
-        boolean isHandover = getSource() == RecoverySource.FINAL_SNAPSHOT && mirror.isPeerReachable();
+        boolean keepsEnforcement = getCustody().current().isStandby()
+                ? getSource() == RecoverySource.FINAL_SNAPSHOT && mirror.isPeerReachable()
+                : context.getProposed().isEnforcing();
         run.finish(
                 describeResult(epoch),
-                entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId, isHandover));
+                entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId, keepsEnforcement));
     }
 
     private RecoverySource getSource() {

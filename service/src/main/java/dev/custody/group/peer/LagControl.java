@@ -101,7 +101,9 @@ public final class LagControl {
         GroupSpec spec = findEnforcedSpec(context.getProposed());
         boolean isEnforcing = context.getProposed().isEnforcing();
         updateThrottle(nowMillis, spec, context.getProposed().holdsObjective());
-        boolean shouldEnforce = spec != null && (isEnforcing ? mayKeepEnforcing(nowMillis) : mayStartEnforcing(spec));
+        boolean shouldEnforce = isEnforcing
+                ? (spec != null || isReleasedWithEnforcedPolicy()) && mayKeepEnforcing(nowMillis)
+                : spec != null && mayStartEnforcing(spec);
         if (shouldEnforce != isEnforcing) {
             context.propose(new GroupCommand.SetEnforcement(shouldEnforce));
         }
@@ -139,6 +141,14 @@ public final class LagControl {
                         && layout.spec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT
                 ? layout.spec()
                 : null;
+    }
+
+    /** A release is no split: it must not acknowledge the held writes, and the region may take custody back. */
+    private boolean isReleasedWithEnforcedPolicy() {
+        Layout layout = context.getProposed().getChain().getLayout();
+        return context.getProposed().getCustody().current().isReleased()
+                && layout != null
+                && layout.spec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT;
     }
 
     /** Returns the highest age at which a group that has just completed a delta becomes protected. */
@@ -188,9 +198,13 @@ public final class LagControl {
     private boolean isSeedingNewGroup() {
         GroupState state = context.getCommitted();
         return mirror.computeStateIgnoringSpace() == Protection.SEEDING
-                && state.getChain().getOldest().snapshot().isInitial()
+                && isAwaitingFirstDelta()
                 && state.wasCreatedEmpty()
                 && !state.getCustody().splitBrainRisk();
+    }
+
+    private boolean isAwaitingFirstDelta() {
+        return context.getCommitted().getChain().getOldest().snapshot().isInitial();
     }
 
     private boolean mayKeepEnforcing(long nowMillis) {
@@ -204,12 +218,12 @@ public final class LagControl {
         return switch (mirror.computeMirrorState()) {
             case PROTECTED, CATCHING_UP -> mirror.canSendDeltas() || awaitsHandoverEnd;
             case STANDBY_FULL -> true;
-            case SEEDING -> isSeedingNewGroup();
+            case SEEDING -> isAwaitingFirstDelta();
             case PEER_UNREACHABLE ->
                 nowMillis - startMillis < START_GRACE_MILLIS
                         || ((mirror.isLinkUp() || mirror.getLinkHandover().isHandoverExpected())
                                 && mirror.measureSilenceMillis(nowMillis)
-                                        < (mirror.getChannel().reachesPeerQuorum()
+                                        < (mirror.getChannel().mayReachPeerQuorum()
                                                 ? MAX_SLOW_FAILOVER_MILLIS
                                                 : PeerSilence.MAX_FAILOVER_MILLIS));
             default -> false;

@@ -250,7 +250,8 @@ public sealed interface GroupCommand {
 
     /**
      * {@code recoveryBackupId} is null if the region has a snapshot, and in entries of releases before 0.3.0.
-     * {@code keepsEnforcement} marks a handover from a peer that answers, which is no split and so does not end the bound.
+     * {@code keepsEnforcement} marks a handover from a peer that answers, or a takeover by a region that holds custody and is
+     * in enforcement. Neither is a split, so neither ends the bound.
      */
     @Stored("TakeOver")
     record TakeOver(

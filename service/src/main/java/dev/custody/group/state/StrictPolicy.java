@@ -17,10 +17,10 @@ final class StrictPolicy {
     /** Follows a command that has been applied to {@code state}, and returns whether it suspends the policy. */
     boolean updateSuspension(GroupCommand command, boolean hadSplitBrainRisk, GroupState state) {
         // A new flag shows a takeover. Beside a full standby it stays set, and enforcement must be able to start again.
-        boolean suspends = isConfigured(state)
-                && ((command instanceof GroupCommand.TakeOver takeOver && !takeOver.keepsEnforcement())
-                        || state.isPaused()
-                        || (state.getCustody().splitBrainRisk() && !(hadSplitBrainRisk && state.isEnforcing())));
+        boolean isSuspendedByTakeover = command instanceof GroupCommand.TakeOver takeOver
+                ? !takeOver.keepsEnforcement()
+                : state.getCustody().splitBrainRisk() && !(hadSplitBrainRisk && state.isEnforcing());
+        boolean suspends = isConfigured(state) && (isSuspendedByTakeover || state.isPaused());
         suspended = suspends || (suspended && !state.isEnforcing());
         return suspends;
     }
