@@ -14,6 +14,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
 import dev.custody.transport.Message;
 import java.time.Duration;
@@ -230,6 +231,11 @@ final class PeerLossScenario {
                 && replacement.awaitStatus(groupName).state() == CustodyState.ACTIVE) {
             awaitProtection(replacement);
             CommandResult failback = replacement.runJob(groupName, JobAction.FAILOVER, false, JobTarget.NONE);
+            if (failback.reason() == RefusalReason.CLIENTS_ATTACHED
+                    && failback.message().matches(".*stale data: (local \\(disk added-\\d+\\)(, )?)+\\. Next.*")) {
+                // A client of the Administrator stays registered if its node crashes before it disconnects.
+                failback = replacement.runJob(groupName, JobAction.FAILOVER, true, JobTarget.NONE);
+            }
             assertThat(failback.outcome()).as("failback: %s", failback).isEqualTo(Outcome.DONE);
         }
     }
