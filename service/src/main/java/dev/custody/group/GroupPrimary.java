@@ -20,6 +20,7 @@ import dev.custody.group.command.UnmanagedClientCheck;
 import dev.custody.group.delta.StallDetector;
 import dev.custody.group.io.DiskReader;
 import dev.custody.group.io.DiskWriter;
+import dev.custody.group.io.ReadQueue;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.LagControl;
 import dev.custody.group.peer.WriteTimes;
@@ -42,11 +43,19 @@ import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.runtime.flow.RateEstimator;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A group's primary for one term: routes requests, peer messages, commits and time to its parts. */
 final class GroupPrimary implements PrimaryTicker.Primary {
+    /** Reads up to this length bypass the {@link ReadQueue}, so that they do not wait for large ones. */
+    private static final int MAX_SMALL_READ_BYTES = 32 << 10;
+
+    /** A clone's unanswered read stops counting after this time, because its origin may be stalled. */
+    private static final Duration CLONE_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
+
     private final PrimaryContext context;
     private final ShardServices shard;
     private final DiskReader reader;
@@ -161,10 +170,70 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 finish.accept(new GroupMessage.Response(call.callId(), reply));
             }
         };
-        cloneRequests.handleRequest(call.request(), startWaiter.wrapResponder(call.request(), respond), retryLater);
+        if (call.request() instanceof GroupRequest.Read read && read.length() > MAX_SMALL_READ_BYTES) {
+            context.getLog().runUnderLease(() -> {
+                if (mayReadOrigin(read)) {
+                    queueCloneRead(caller, read, respond, retryLater);
+                } else {
+                    queueLocalRead(caller, read, respond, retryLater);
+                }
+            });
+        } else {
+            cloneRequests.handleRequest(call.request(), startWaiter.wrapResponder(call.request(), respond), retryLater);
+        }
         if (!runningCalls.isEmpty()) {
             markBusy();
         }
+    }
+
+    private boolean mayReadOrigin(GroupRequest.Read read) {
+        return context.getCommitted().getOrigin() != null && read.attachment().backupId() == null;
+    }
+
+    /** The lease has been checked, so the reservation waits only for the disk and the caller's connection. */
+    private void queueLocalRead(
+            NodeId caller, GroupRequest.Read read, Consumer<GroupReply> respond, Runnable retryLater) {
+        Consumer<ReadQueue.Reservation> start = reservation -> {
+            if (context.isStopped() || mayReadOrigin(read)) {
+                reservation.releaseBytes();
+                retryLater.run();
+            } else {
+                reader.read(read, respond.andThen(_ -> releaseAfterSend(caller, reservation)));
+            }
+        };
+        shard.localReads().submitRead(caller.name(), read.length(), start, retryLater);
+    }
+
+    /** These reads wait for local reads of their origins, so sharing a queue with those would deadlock. */
+    private void queueCloneRead(
+            NodeId caller, GroupRequest.Read read, Consumer<GroupReply> respond, Runnable retryLater) {
+        Consumer<ReadQueue.Reservation> start = reservation -> {
+            Runnable releaseAndRetry = () -> {
+                reservation.releaseBytes();
+                retryLater.run();
+            };
+            if (context.isStopped()) {
+                releaseAndRetry.run();
+                return;
+            }
+            var isAnswered = new AtomicBoolean();
+            shard.context().loop().schedule(CLONE_RESERVATION_TIMEOUT, () -> {
+                if (!isAnswered.get()) {
+                    reservation.releaseBytes();
+                }
+            });
+            Consumer<GroupReply> respondAndRelease = reply -> {
+                isAnswered.set(true);
+                respond.accept(reply);
+                releaseAfterSend(caller, reservation);
+            };
+            cloneRequests.handleRequest(read, respondAndRelease, releaseAndRetry);
+        };
+        shard.cloneReads().submitRead(caller.name(), read.length(), start, retryLater);
+    }
+
+    private void releaseAfterSend(NodeId caller, ReadQueue.Reservation reservation) {
+        shard.context().regionNetwork().runAfterBulkSent(caller.name(), reservation::releaseBytes);
     }
 
     private void routeRequest(GroupRequest<?> request, Consumer<GroupReply> respond, Runnable retryLater) {

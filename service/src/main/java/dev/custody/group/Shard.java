@@ -3,6 +3,7 @@ package dev.custody.group;
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.io.ReadQueue;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.NodeBranchLoad;
@@ -65,6 +66,8 @@ public final class Shard {
                 new WriteAdmission(context.loop(), store, transfers.getWaitTimes()),
                 deferredTasks,
                 new ScanQueue(context.loop(), store),
+                new ReadQueue(context.loop()),
+                new ReadQueue(context.loop()),
                 reservations,
                 SpaceReservations.createLocks(
                         context.loop(), context.regionNetwork(), branchLoad.getReserveLockCount()),

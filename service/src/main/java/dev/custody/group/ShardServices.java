@@ -1,6 +1,7 @@
 package dev.custody.group;
 
 import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.io.ReadQueue;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.PrimaryTicker;
@@ -25,6 +26,8 @@ record ShardServices(
         WriteAdmission admission,
         DeferredTasks deferredTasks,
         ScanQueue scans,
+        ReadQueue localReads,
+        ReadQueue cloneReads,
         SpaceReservations reservations,
         SpaceReservations reserveLocks,
         BranchBudget branchBudget,

@@ -6,6 +6,7 @@ import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import dev.custody.transport.wire.UnknownVariantException;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
@@ -81,6 +82,23 @@ final class NettyNetwork implements Network {
         } else if (addresses.containsKey(nodeName)) {
             getRemoteNode(nodeName).sendFrame(codec.encodeFrame(message), message.isBulk(), message.getStripeIndex());
         }
+    }
+
+    /** Queues a heartbeat frame behind the messages. Whatever writes or drops a frame also releases it. */
+    @Override
+    public void runAfterBulkSent(String nodeName, Runnable task) {
+        if (isLocal(nodeName) || !addresses.containsKey(nodeName)) {
+            task.run();
+            return;
+        }
+        ByteBuf heartbeat = new CompositeByteBuf(ShardLoops.ALLOCATOR, true, 1, Frames.allocateFrame(0)) {
+            @Override
+            protected void deallocate() {
+                super.deallocate();
+                loop.runOnLoop(task);
+            }
+        };
+        getRemoteNode(nodeName).sendFrame(heartbeat, /* bulk= */ true, /* stripeIndex= */ 0);
     }
 
     @Override

@@ -22,6 +22,14 @@ public interface Network {
     void send(String nodeName, Message message);
 
     /**
+     * Runs {@code task}, possibly inside this call, once the relayable bulk messages sent to the node so far have been
+     * written or dropped. {@code task} must not call this network.
+     */
+    default void runAfterBulkSent(String nodeName, Runnable task) {
+        task.run();
+    }
+
+    /**
      * Sends a small message with the node's next heartbeat, within 500 ms, so that all shards share one packet. It may
      * then wait at the destination until that calls {@link #deliverBatchedMessages}.
      */

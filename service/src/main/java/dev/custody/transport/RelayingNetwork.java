@@ -81,6 +81,12 @@ public final class RelayingNetwork implements Network {
     }
 
     @Override
+    public void runAfterBulkSent(String nodeName, Runnable task) {
+        String relayName = direct.isConnected(nodeName) ? null : requestRelay(nodeName);
+        direct.runAfterBulkSent(relayName == null ? nodeName : relayName, task);
+    }
+
+    @Override
     public boolean hasRoute(String nodeName) {
         return direct.isConnected(nodeName) || requestRelay(nodeName) != null;
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -94,6 +95,8 @@ public final class NetworkFabric {
     private WireCodec codec;
     private long sentMessageCount;
 
+    private Executor bulkSentExecutor = Runnable::run;
+
     public NetworkFabric(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
@@ -155,6 +158,11 @@ public final class NetworkFabric {
     /** Drops the bulk messages in one direction for good, as a wrong MTU does. The sender notices that after its first. */
     public void dropBulkMessages(String sender, String receiver) {
         getRoute(sender, receiver).dropsBulkMessages = true;
+    }
+
+    /** {@code executor} receives the tasks of {@link Network#runAfterBulkSent}, so it can model full sockets. */
+    public void setBulkSentExecutor(Executor executor) {
+        bulkSentExecutor = executor;
     }
 
     public void setInboundQueue(String receiver, InboundQueue queue) {
@@ -250,6 +258,11 @@ public final class NetworkFabric {
         @Override
         public void send(String nodeName, Message message) {
             sendCopy(nodeName, message, UnaryOperator.identity());
+        }
+
+        @Override
+        public void runAfterBulkSent(String nodeName, Runnable task) {
+            bulkSentExecutor.execute(task);
         }
 
         @Override

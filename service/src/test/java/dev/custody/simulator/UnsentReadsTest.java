@@ -1,0 +1,63 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.simulation.NetworkFabric;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A primary starts no further reads while its earlier responses are unsent. */
+final class UnsentReadsTest {
+    private static final String CLONE_NAME = "restored";
+    private static final int READ_BYTES = 64 << 10;
+    private static final int MAX_UNSENT_READ_COUNT = (128 << 20) / READ_BYTES;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void boundsUnsentResponsesAndThenAnswersEveryRead(boolean isClone) {
+        var fixture = new BackupFixture(1, false);
+        Site site = fixture.north;
+        NetworkFabric network = site.region().getNetwork();
+        if (isClone) {
+            network.setDropFilter(message ->
+                    message instanceof GroupMessage.Call call && call.request() instanceof GroupRequest.ReadAllocated);
+            BackupFixture.startJob(
+                    site, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, CLONE_NAME, false));
+            fixture.pair.scheduler.runFor(Duration.ofSeconds(10));
+        }
+        String groupName = isClone ? CLONE_NAME : GROUP_NAME;
+        var read = new GroupRequest.Read(
+                BackupFixture.attachDisk(site, groupName, isClone ? null : fixture.backupId), 0, READ_BYTES);
+        byte[] expectedData = Arrays.copyOf(fixture.backupContent, READ_BYTES);
+        List<Runnable> sendCompletions = new ArrayList<>();
+        network.setBulkSentExecutor(sendCompletions::add);
+
+        List<CompletableFuture<Boolean>> results = Stream.generate(() -> site.region()
+                        .callGroup(groupName, read)
+                        .thenApply(reply -> Arrays.equals(reply.data(), expectedData)))
+                .limit(MAX_UNSENT_READ_COUNT + 1)
+                .toList();
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(results.stream().filter(CompletableFuture::isDone).count())
+                .isBetween(1L, (long) MAX_UNSENT_READ_COUNT);
+
+        network.setBulkSentExecutor(Runnable::run);
+        sendCompletions.forEach(Runnable::run);
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(results.stream().filter(result -> result.getNow(false)).count())
+                .isEqualTo(results.size());
+    }
+}
