@@ -39,6 +39,7 @@ final class Administrator {
     private final List<String> groupNames;
     private final Map<SnapshotDisk, byte[]> digests = new HashMap<>();
     private final ReleasePredictionOracle predictions;
+    private final Map<String, SimulatedNode.NodeProcess> gatewaysByAddedDisk;
     private int addedDiskCount;
     private boolean stopped;
 
@@ -47,6 +48,7 @@ final class Administrator {
         this.predictions = new ReleasePredictionOracle(deployment);
         this.random = scheduler.getRandom();
         this.sites = deployment.sites;
+        this.gatewaysByAddedDisk = deployment.gatewaysByAddedDisk;
         this.groupNames = groupNames;
     }
 
@@ -189,8 +191,9 @@ final class Administrator {
                 .isEqualTo(digests.computeIfAbsent(key, _ -> digest.sha256()));
     }
 
-    private static void attachDisk(SimulatedRegion region, ExportName export, Consumer<DiskHandle> onAttached) {
+    private void attachDisk(SimulatedRegion region, ExportName export, Consumer<DiskHandle> onAttached) {
         SimulatedNode.NodeProcess process = region.chooseNode().getProcess();
+        gatewaysByAddedDisk.put(export.diskName(), process);
         process.loop()
                 .execute(() -> process.gateway().attachDisk(export, "local", result -> {
                     if (result instanceof AttachResult.Attached(DiskHandle handle)) {

@@ -19,6 +19,7 @@ import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -31,6 +32,9 @@ final class Deployment {
     final Site north;
     final Site south;
     final List<Site> sites;
+
+    /** The process through which the {@link Administrator} attached to each disk that it added. */
+    final Map<String, SimulatedNode.NodeProcess> gatewaysByAddedDisk = new HashMap<>();
 
     private final List<String> trace = new ArrayList<>();
 

@@ -234,10 +234,21 @@ final class PeerLossScenario {
             if (failback.reason() == RefusalReason.CLIENTS_ATTACHED
                     && failback.message().matches(".*stale data: (local \\(disk added-\\d+\\)(, )?)+\\. Next.*")) {
                 // A client of the Administrator stays registered if its node crashes before it disconnects.
+                assertGatewaysCrashed(failback);
                 failback = replacement.runJob(groupName, JobAction.FAILOVER, true, JobTarget.NONE);
             }
             assertThat(failback.outcome()).as("failback: %s", failback).isEqualTo(Outcome.DONE);
         }
+    }
+
+    private void assertGatewaysCrashed(CommandResult refusal) {
+        deployment.gatewaysByAddedDisk.forEach((diskName, gateway) -> {
+            if (!gateway.loop().isKilled()) {
+                assertThat(refusal.message())
+                        .as("refusal although gateway=%s has not crashed", gateway.id())
+                        .doesNotContain("(disk %s)".formatted(diskName));
+            }
+        });
     }
 
     /** A stand-down refuses the takeover until its servers have stopped. Returns whether it recovered from a delta. */
