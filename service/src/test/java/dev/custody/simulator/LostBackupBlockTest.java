@@ -10,12 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.LostRange;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.storage.StorageOptions;
@@ -91,6 +93,33 @@ final class LostBackupBlockTest {
 
         assertThat(disk.tryWriteZeroes(LOST_OFFSET, LOST_BYTES)).isNull();
         disk.checkRange(1, DISK_BYTES - 2);
+    }
+
+    @Test
+    void failsReadOfLostBlockAfterRestoredGroupRepairedAnother() {
+        damageBlocks(north.region().listNodes());
+        north.region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof GroupMessage.Call call
+                        && call.request() instanceof GroupRequest.ReadAllocated);
+        completeJob(north, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, CLONE_NAME, false));
+        ModelDisk disk = new ModelDisk(north, CLONE_NAME, null, fixture.backupContent);
+        disk.writeDenseRange(0, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        String primaryName = north.region()
+                .getCatalog()
+                .getPlacement(Names.deriveGroupId(CLONE_NAME))
+                .primary()
+                .name();
+        StoredBlocks.flipBlock(
+                north.region().listNodes().stream()
+                        .filter(node -> node.getName().equals(primaryName))
+                        .toList(),
+                Arrays.copyOf(disk.copyContent(), BLOCK_BYTES));
+        disk.checkRange(0, BLOCK_BYTES);
+
+        var read = new GroupRequest.Read(attachDisk(north, CLONE_NAME, null), LOST_OFFSET, BLOCK_BYTES);
+        assertThat(north.awaitReply(CLONE_NAME, read).error()).isEqualTo(DiskError.CORRUPT_DATA);
     }
 
     @Test

@@ -263,6 +263,11 @@ public final class PrimaryContext {
         isRepairExpected = log.reportDamage(exception);
     }
 
+    /** Another group has answered that it cannot repair its damage, whatever became of this group's. */
+    public void reportOriginError() {
+        isRepairExpected = false;
+    }
+
     /** Returns whether the damage last reported can be repaired, so that a resent request may succeed. */
     public boolean isRepairExpected() {
         return isRepairExpected;
