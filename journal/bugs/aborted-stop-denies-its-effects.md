@@ -8,4 +8,6 @@
   at its start, because a restart removes them from the log's list. Release, failover, restore and deletion share one description of a refusal after the stop.
 - **Cost.** A cancelled group's text is derived when its job is read, so older jobs show the new wording too. Their outcomes are the same.
 - **Limit.** A kill is not named if it follows the result, or if a second primary fails after the restart and before the result.
-- **Tests.** `ServerStopTest`: `failoverThatIsInterruptedWhileServersStopReportsTheirRestart` and the three after it. `JobSubmitterTest`: `cancellationAfterAnInterruptedAttemptDoesNotDenyItsStop` and the next.
+  The first needs a cancellation to wait for `stop_grace`, and the second a log record that keeps kills by attempt. `ServerStopTest.abortedFailoverNamesAKillThatFollowsTheAbort`
+  and `abortedFailoverNamesAKillAfterTwoPrimaryFailures` are expected to fail.
+- **Tests.** `ServerStopTest`: `failoverThatIsInterruptedWhileServersStopReportsTheirRestart`, the two after it, and `restoreThatIsRefusedForClientsNamesTheServerThatItKilled`. `JobSubmitterTest`: `cancellationAfterAnInterruptedAttemptDoesNotDenyItsStop` and the next.

@@ -6,4 +6,6 @@
 - **Cause.** The confirmed text had the term only if no lost node answered.
 - **Fix.** It has the term unless every lost node that answers with data is damaged. Such a primary raises the term every few seconds, so no confirmation would pass.
 - **Limit.** Writes within one term do not change the text. A log position would, but then no recovery of a running group could be confirmed.
+  The loss stays within the confirmed text. A remaining in-sync member holds every such write, and its removal from the set changes the text
+  (`MaintenanceTest.refusesConfirmedDataLossAfterRemainingCopyHasLeftInSyncSet`). Without one, the text gives up every write that the remaining copy lacks, including those during the prompt.
 - **Test.** `MaintenanceTest.refusesConfirmedDataLossAfterIntactLostNodesHaveStartedAnotherTerm`.

@@ -7,4 +7,6 @@
 - **Same mistake.** The command showed either refusal as an error with exit code 1, and omitted what the other region had applied. It now has a row for each group, and exits with 3.
 - **Rejected.** Refusing before the placement exists: `group recover` records its decision there. Taking the members of `region recover` for lost storage nodes: one that is still booting may hold the group.
 - **Limit.** The placement stays, without a spec, and is listed as unavailable until then. A dry run is refused only once it exists.
+  The command begins every apply with a dry run, so refusing that would prevent the placement that `group recover` needs.
+  `GroupRoutesTest.predictsRefusalOfFirstGroupAfterRegionRecovery` is expected to fail.
 - **Tests.** `GroupRoutesTest.refusesFirstGroupAfterRegionRecoveryNamingStoppedNode`; `GroupCommandsTest.reportsTheOtherRegionsChangesBesideARefusalOfTheFile`.

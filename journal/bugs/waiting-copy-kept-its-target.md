@@ -12,6 +12,7 @@ while two intact members run, and that copy's node deletes it only when all thre
 
 **Rejected.** Redirecting a move for racks or load too. The controller forgets a small group's size with the report, so it would start the same move again, and copy the
 group without end. Such a move is cancelled if the size is published. Otherwise it still waits, with three copies in sync.
+`ReplicaPlannerTest.endsWaitingMoveOfGroupWithoutPublishedSize` is expected to fail.
 
 **Cost.** A new field in the liveness record, with the 64 smallest waiting copies of a node's primaries. While a waiting group grows, that record is rewritten every 5 s.
 An outdated replica that would fit after being discarded may now be rebuilt on another node instead.

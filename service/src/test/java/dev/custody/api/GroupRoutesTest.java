@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupRoutesTest {
     @AutoClose
@@ -84,6 +85,21 @@ class GroupRoutesTest {
         assertThat(api.region.findPlacement("first")).isNotNull();
         api.region.recovery = RecoveryState.NONE;
         assertThat(listChanges(api.applyGroups("", group))).containsExactly(Change.CREATED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a dry run checks only existing placements for a region recovery",
+            withExceptions = AssertionError.class)
+    void predictsRefusalOfFirstGroupAfterRegionRecovery() {
+        api.region.recovery = RecoveryState.NONE.startGeneration(1);
+
+        assertThat(api.expectError(
+                        "POST",
+                        "/v1/groups/apply?dry_run=true",
+                        "{'groups': [%s]}".formatted(formatGroup("first", "north", "1GiB")),
+                        ApiError.Code.REFUSED))
+                .contains("was recovered");
     }
 
     @Test

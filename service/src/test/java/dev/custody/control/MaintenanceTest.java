@@ -380,6 +380,45 @@ class MaintenanceTest {
                 .containsExactly(expectedOutcome);
     }
 
+    /** Within one term, a primary can acknowledge a write that n1 lacks only after removing n1 from the in-sync set. */
+    @Test
+    void refusesConfirmedDataLossAfterRemainingCopyHasLeftInSyncSet() throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        Placement led = createLedGroup(node);
+        Set<String> lostNodes = Set.of("n2", "n3");
+        Maintenance maintenance = region.createMaintenance(
+                node, (placement, nodeNames) -> CompletableFuture.completedFuture(createReports(placement, nodeNames)));
+        String risk = maintenance
+                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, null, true)
+                .getFirst()
+                .message();
+        List<NodeId> inSync = led.inSync().stream()
+                .filter(member -> lostNodes.contains(member.name()))
+                .toList();
+        storePlacement(
+                node,
+                new Placement(
+                        led.groupId(),
+                        GROUP_NAME,
+                        led.version(),
+                        led.homeNode(),
+                        led.replicas(),
+                        1,
+                        1,
+                        inSync.getFirst(),
+                        inSync));
+
+        GroupRecoveryResult result = maintenance
+                .recoverGroups(List.of(GROUP_NAME), lostNodes, true, Map.of(GROUP_NAME, risk), false)
+                .getFirst();
+
+        assertThat(risk).contains("n1 holds the only in-sync copy").endsWith("in term 1");
+        assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(result.message())
+                .contains("every write that n1 lacks is lost")
+                .endsWith("in term 1");
+    }
+
     @ParameterizedTest
     @CsvSource({"n2 n3, n2 n3", "n3, ''", "n1 n2 n3, ''"})
     void namesSilentMembersOnlyIfTheyStallTheGroup(String silentNames, String expectedNames)

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaPlannerTest {
     private static final long CAPACITY_BYTES = 1000;
@@ -333,6 +334,22 @@ class ReplicaPlannerTest {
         runUntilStable();
 
         assertThat(placements.get("g0").replicas()).containsExactly("n1", "n2", expectedNode);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a waiting move is cancelled only if the group's size is published",
+            withExceptions = AssertionError.class)
+    void endsWaitingMoveOfGroupWithoutPublishedSize() {
+        createLargeGroups(1, 150, 600);
+        IntStream.range(0, 3).forEach(index -> putNode("n" + index, true, false, 80_000 * MIB, 40_000 * MIB));
+        copyBytesByGroup.clear();
+        storePlacement(placements.get("g0").withReplicas("n1", List.of("n1", "n2", "n3")), List.of("n1", "n2", "n0"));
+        reportWaitingCopy("g0", "n3", 200);
+
+        runUntilStable();
+
+        assertThat(placements.get("g0").replicas()).doesNotContain("n3");
     }
 
     /** The group has lost n0, and n3 is not yet in sync. See {@link #createLargeGroups} for the arguments. */

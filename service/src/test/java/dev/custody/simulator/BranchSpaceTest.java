@@ -21,12 +21,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** South has written 8 MiB during a split, and north's volumes are small. */
 final class BranchSpaceTest {
@@ -289,6 +292,41 @@ final class BranchSpaceTest {
         north.region().listNodes().forEach(SimulatedNode::freeVolume);
         pair.awaitStatus(north, status -> status.backupCount() == 2);
         SplitFixture.checkContent(north, largeId, largeDisk);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a group stages one copy at a time, and a partly staged one stays first in the queue",
+            withExceptions = AssertionError.class)
+    void sendsSecondCopyThatFitsBeforePartlyStagedOneThatDoesNot() {
+        splitDuringCut();
+        setFreeBytes(BRANCH_BYTES);
+        pair.link.healPartitions();
+        standDownSouth();
+        pair.awaitMirrored();
+        var firstCopyId = new AtomicReference<UUID>();
+        pair.link.setDropFilter(message -> message instanceof DeltaChunk chunk
+                && chunk.endAddress() == Blocks.END_ADDRESS
+                && chunk.delta()
+                        .targetId()
+                        .equals(firstCopyId.updateAndGet(
+                                id -> id == null ? chunk.delta().targetId() : id)));
+        north.region().listNodes().forEach(SimulatedNode::freeVolume);
+        pair.scheduler.runUntil(
+                "the first copy is partly staged", () -> firstCopyId.get() != null, Duration.ofMinutes(1));
+        pair.runJob(south, JobAction.TAKEOVER);
+        pair.writeBytes(south, WRITE_BYTES);
+        String smallId = standDownSouth();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+
+        // Between one and two reserves of available space, a staged copy neither continues nor is discarded.
+        setFreeBytes(StorageOptions.SMALL.reservedBytes() * 5 / 2);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.link.setDropFilter(_ -> false);
+        pair.scheduler.runFor(Duration.ofMinutes(5));
+
+        assertThat(north.awaitDetail(GROUP_NAME).backups())
+                .anyMatch(backup -> backup.id().equals(smallId));
     }
 
     @Test

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that stop servers in north, with the production supervisor there. */
 class ServerStopTest {
@@ -298,6 +299,65 @@ class ServerStopTest {
 
         assertThat(result.outcome()).isEqualTo(Outcome.INTERRUPTED);
         assertThat(result.message()).contains("killed after stop_grace").endsWith(": app");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the result precedes the kill", withExceptions = AssertionError.class)
+    void abortedFailoverNamesAKillThatFollowsTheAbort() {
+        startServer();
+        ServerInstance original = host.listAdoptedInstances().getFirst();
+        host.ignoresStop = true;
+        GroupRequest.AbortAttempt abort = submitAbortableFailover();
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        north.awaitReply(GROUP_NAME, abort);
+        pair.scheduler.runUntil(
+                "db is killed", () -> !host.listAdoptedInstances().contains(original), Duration.ofMinutes(1));
+
+        assertThat(north.awaitReply(GROUP_NAME, abort).result().message()).endsWith(": db");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after a server's restart, only the primary's memory holds its kill",
+            withExceptions = AssertionError.class)
+    void abortedFailoverNamesAKillAfterTwoPrimaryFailures() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        Map<String, String> hostsByRegion = Map.of("north", hostNode.getName());
+        List<ServerSpec> servers = List.of(
+                new ServerSpec("db", 1, SimulatedHost.DRIVER_NAME, Map.of(), hostsByRegion, spec.listDisks()),
+                new ServerSpec("app", 2, SimulatedHost.DRIVER_NAME, Map.of(), hostsByRegion, List.of()));
+        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, servers, null), false));
+        pair.awaitStatus(
+                north,
+                status -> status.runningServers().size() == 2
+                        && status.serversNotRunning().isEmpty());
+        host.ignoresStop = true;
+        GroupRequest.AbortAttempt abort = submitAbortableFailover();
+        pair.scheduler.runUntil(
+                "app is killed", () -> host.listAdoptedInstances().size() == 1, Duration.ofMinutes(1));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        north.region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof GroupMessage.Call call
+                        && (call.request() instanceof GroupRequest.Change
+                                || call.request() instanceof GroupRequest.AbortAttempt));
+
+        pair.findPrimary(north).crash();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        pair.restartRegion(north, _ -> {});
+        north.region().getNetwork().setDropFilter(_ -> false);
+
+        assertThat(north.awaitReply(GROUP_NAME, abort).result().message()).endsWith(": app");
+    }
+
+    /** Returns the request that aborts the submitted attempt. */
+    private GroupRequest.AbortAttempt submitAbortableFailover() {
+        var status = north.awaitStatus(GROUP_NAME);
+        north.operator().submitJob(JobAction.FAILOVER, false, status);
+        String requestId = north.operator().listJobs().getLast().definition().requestId();
+        return new GroupRequest.AbortAttempt(
+                requestId, JobAction.FAILOVER, 1, status.requestRecordCount(), JobTarget.NONE);
     }
 
     @Test
