@@ -102,10 +102,10 @@ record JobReport(JobView job) {
         return formatServerWarnings() + createOutcomeReport().formatProblems() + formatSummary();
     }
 
-    /** The table of done groups shows only its first rows, and no message of a stand-down. */
+    /** The table of done groups shows only its first rows and no message of a stand-down, and a problem shows one example. */
     private String formatServerWarnings() {
         var text = new StringBuilder();
-        for (JobView.Result result : listDoneResults()) {
+        for (JobView.Result result : job.results()) {
             String clauses = ServerStopText.findClauses(result.message());
             if (clauses != null) {
                 text.append("Warning: %s: %s%n".formatted(result.group(), clauses));

@@ -6,6 +6,8 @@ import dev.custody.api.model.JobView;
 import dev.custody.cli.ApiSamples;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerStopText;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -24,5 +26,20 @@ class JobReportTest {
         assertThat(new JobReport(job).formatOutcomes())
                 .contains("Warning: orders: fenced but not stopped: db")
                 .doesNotContain("clean");
+    }
+
+    @Test
+    void namesTheKilledServersOfEveryRefusedGroup() {
+        String clause = ServerStopText.KILLED_PREFIX + "frontend";
+        JobView job = ApiSamples.createJob(
+                "north",
+                JobAction.FAILOVER,
+                null,
+                Map.of(),
+                new JobView.Result("billing", Outcome.REFUSED, RefusalReason.PEER_UNREACHABLE, null, 1L, "no answer"),
+                new JobView.Result(
+                        "orders", Outcome.REFUSED, RefusalReason.PEER_UNREACHABLE, null, 1L, "no answer; " + clause));
+
+        assertThat(new JobReport(job).formatOutcomes()).contains("Warning: orders: " + clause);
     }
 }
