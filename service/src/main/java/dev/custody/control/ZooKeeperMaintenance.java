@@ -131,6 +131,11 @@ record ZooKeeperMaintenance(
                         .toArray(CompletableFuture[]::new))
                 .completeOnTimeout(null, 1, TimeUnit.SECONDS)
                 .thenApply(_ -> {
+                    // If this node is the partitioned one, the silent members have meanwhile continued without it.
+                    Placement current = caches.placements().getValues().get(placement.groupName());
+                    if (current == null || !current.inSync().equals(placement.inSync())) {
+                        return List.of();
+                    }
                     Map<String, CopyReport> reports = new HashMap<>(receivedReports);
                     if (!reports.keySet().containsAll(awaitedNames)) {
                         return GroupRecovery.listSilentNodes(placement, liveNames, reports);

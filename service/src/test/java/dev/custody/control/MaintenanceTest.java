@@ -419,6 +419,34 @@ class MaintenanceTest {
                 .endsWith("in term 1");
     }
 
+    @Test
+    void omitsSilentMembersThatContinuedWithoutTheAskingNode() throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        Placement led = createLedGroup(node);
+        Maintenance maintenance = region.createMaintenance(
+                node,
+                (placement, nodeNames) -> nodeNames.contains("n1")
+                        ? CompletableFuture.completedFuture(createReports(placement, nodeNames))
+                        : new CompletableFuture<>());
+        List<NodeId> inSync = led.inSync().stream()
+                .filter(member -> !member.name().equals("n1"))
+                .toList();
+        storePlacement(
+                node,
+                new Placement(
+                        led.groupId(),
+                        GROUP_NAME,
+                        led.version(),
+                        led.homeNode(),
+                        led.replicas(),
+                        2,
+                        2,
+                        inSync.getFirst(),
+                        inSync));
+
+        assertThat(maintenance.listStallingNodes(List.of(led))).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"n2 n3, n2 n3", "n3, ''", "n1 n2 n3, ''"})
     void namesSilentMembersOnlyIfTheyStallTheGroup(String silentNames, String expectedNames)
