@@ -124,6 +124,11 @@ final class HostedServer {
         isStartConfirmed = true;
         isAdoptionUnverified = true;
         state = State.RUNNING;
+        if (driver.wasStopRequested(adoptedInstance)) {
+            // The stop resumes with a full stop grace, because the server could not flush while its gateway was down.
+            isSuperseded = true;
+            targetSinceMillis = loop.getMonotonicMillis();
+        }
         LOG.info("group={} server={}: adopted at epoch={}", groupName, serverName, adoptedInstance.epoch());
     }
 
@@ -321,6 +326,7 @@ final class HostedServer {
     }
 
     private void sendStopSignal(ServerInstance current) {
+        long callStartMillis = loop.getMonotonicMillis();
         runDriverCall(
                 () -> {
                     driver.requestStop(current);
@@ -328,6 +334,12 @@ final class HostedServer {
                 },
                 result -> {
                     isStopSignalled = result.isPresent();
+                    if (isStopSignalled && killMillis != null) {
+                        // The driver writes to disk before it signals, which must not shorten the stop grace.
+                        long callDurationMillis = loop.getMonotonicMillis() - callStartMillis;
+                        killMillis += callDurationMillis;
+                        targetSinceMillis += callDurationMillis;
+                    }
                     nextCallMillis = loop.getMonotonicMillis() + (isStopSignalled ? 0 : STOPPING_POLL_MILLIS);
                 });
     }

@@ -26,6 +26,9 @@ public interface ServerDriver {
     /** Returns the instances that an earlier run of this node left running. */
     List<ServerInstance> listAdoptedInstances();
 
+    /** Returns whether any run of this node has called {@link #requestStop} for {@code instance}, which has not exited. */
+    boolean wasStopRequested(ServerInstance instance);
+
     /** Returns the time between {@link #requestStop} and {@link #killInstance}. */
     Duration getStopGrace(String driverName);
 
@@ -34,7 +37,10 @@ public interface ServerDriver {
 
     State inspectInstance(ServerInstance instance) throws IOException;
 
-    /** Asks the server to flush and exit, without waiting for it. It is called again only if it throws. */
+    /**
+     * Asks the server to flush and exit, without waiting for it. It is called again only if it throws or the node
+     * restarts.
+     */
     void requestStop(ServerInstance instance) throws IOException;
 
     /** Returns whether anything of the instance was left to kill. */

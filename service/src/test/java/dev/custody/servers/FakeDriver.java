@@ -20,6 +20,7 @@ final class FakeDriver implements ServerDriver {
     final Set<String> serversIgnoringKill = new HashSet<>();
     int failingStopCount;
     boolean failsInspections;
+    private final Set<ServerInstance> instancesWithStopRequest = new HashSet<>();
     private final Scheduler scheduler;
     private final List<String> events;
 
@@ -31,6 +32,11 @@ final class FakeDriver implements ServerDriver {
     @Override
     public List<ServerInstance> listAdoptedInstances() {
         return List.copyOf(instances);
+    }
+
+    @Override
+    public boolean wasStopRequested(ServerInstance instance) {
+        return instancesWithStopRequest.contains(instance);
     }
 
     @Override
@@ -57,6 +63,7 @@ final class FakeDriver implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) throws IOException {
+        instancesWithStopRequest.add(instance);
         if (failingStopCount > 0) {
             failingStopCount--;
             throw new IOException("the monitor does not answer");

@@ -111,6 +111,24 @@ class ShardSupervisorTest {
     }
 
     @Test
+    void resumesStopWithFullGraceAfterHostRestart() {
+        startServers();
+        drivers.get("b").serversIgnoringStop.add("web");
+        submitPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+        scheduler.runFor(FakeDriver.STOP_GRACE.dividedBy(2));
+
+        NODES.forEach(this::startNode);
+        submitPlan("a", 2, 1, Goal.RUNNING, SERVERS);
+        scheduler.runFor(FakeDriver.STOP_GRACE.minusMillis(1));
+        assertThat(events).isEmpty();
+        assertThat(listConditions()).containsExactly("web on b: pending (stopping the previous instance)");
+        scheduler.runFor(SETTLE_DURATION);
+
+        assertThat(events).containsExactly("kill web", "start web@1");
+        assertThat(listConditions()).isEmpty();
+    }
+
+    @Test
     void restartsCrashingServerWithGrowingBackoff() {
         startServers();
         for (int secondCount = 0; secondCount < 120; secondCount++) {

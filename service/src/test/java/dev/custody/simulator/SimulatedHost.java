@@ -10,9 +10,11 @@ import dev.custody.servers.ShardSupervisor;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The driver of one node, for the production supervisor. Its instances outlive the node, and write until they exit. */
 final class SimulatedHost implements ServerDriver {
@@ -21,6 +23,7 @@ final class SimulatedHost implements ServerDriver {
 
     boolean ignoresStop;
     Duration stopGrace = STOP_GRACE;
+    private final Set<ServerInstance> instancesWithStopRequest = new HashSet<>();
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final Map<ServerInstance, List<RecordAppender>> instances = new LinkedHashMap<>();
@@ -72,6 +75,11 @@ final class SimulatedHost implements ServerDriver {
     }
 
     @Override
+    public boolean wasStopRequested(ServerInstance instance) {
+        return instancesWithStopRequest.contains(instance);
+    }
+
+    @Override
     public Duration getStopGrace(String driverName) {
         return stopGrace;
     }
@@ -93,6 +101,7 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) {
+        instancesWithStopRequest.add(instance);
         if (ignoresStop) {
             return;
         }

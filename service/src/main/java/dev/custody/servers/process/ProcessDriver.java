@@ -4,6 +4,7 @@ import dev.custody.model.ServerSpec;
 import dev.custody.security.NbdUrls;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
+import dev.custody.servers.process.ProcessRecord.StopPhase;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -115,6 +116,11 @@ public final class ProcessDriver implements ServerDriver {
         return List.copyOf(adoptedInstances);
     }
 
+    @Override
+    public boolean wasStopRequested(ServerInstance instance) {
+        return getRecord(instance).stopPhase() != null;
+    }
+
     /** An adopted server keeps its grace even if its driver is no longer defined. */
     @Override
     public Duration getStopGrace(String driverName) {
@@ -178,17 +184,22 @@ public final class ProcessDriver implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) throws IOException {
+        if (!wasStopRequested(instance)) {
+            saveStopPhase(instance, StopPhase.REQUESTED);
+        }
         ProcessStatus leader = getRecord(instance).findLiveLeader();
         QemuMonitor monitor = leader == null ? null : findMonitor(getRecord(instance), leader);
         if (monitor != null) {
             // SIGTERM would end the machine as a power cut does, without the writes in the guest's cache.
             sendPowerSignal(instance, monitor);
-        } else {
+        } else if (getRecord(instance).stopPhase() != StopPhase.SIGNALLED) {
+            // Many programs exit without flushing at a second SIGTERM.
             signalProcesses(
                     listProcesses(instance).stream()
                             .filter(getRecord(instance)::isInSession)
                             .toList(),
                     ProcessHandle::destroy);
+            saveStopPhase(instance, StopPhase.SIGNALLED);
         }
         instancesWithUnsignalledDaemons.add(instance.instanceId());
     }
@@ -288,6 +299,20 @@ public final class ProcessDriver implements ServerDriver {
     private void saveRecord(ProcessRecord record) throws IOException {
         records.put(record.instance().instanceId(), record);
         store.updateRecord(record);
+    }
+
+    /** A write error must not prevent the stop signal. */
+    private void saveStopPhase(ServerInstance instance, StopPhase phase) {
+        try {
+            saveRecord(getRecord(instance).withStopPhase(phase));
+        } catch (IOException exception) {
+            LOG.warn(
+                    "group={} server={}: cannot record stopPhase={}",
+                    instance.groupName(),
+                    instance.serverName(),
+                    phase,
+                    exception);
+        }
     }
 
     private static void signalProcesses(List<ProcessStatus> processes, Consumer<ProcessHandle> signal) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDirectory tells this node's records from those of other nodes on the machine
  * @param leader the process that the driver started, which leads its own session
  * @param driver null in the records of releases up to 0.2.0
+ * @param stopPhase null until a stop is requested, and in the records of releases up to 0.2.0
  */
 record ProcessRecord(
         @Stored("formatVersion") int formatVersion,
@@ -19,7 +20,8 @@ record ProcessRecord(
         @Stored("instance") ServerInstance instance,
         @Stored("machineBootId") String machineBootId,
         @Stored("leader") @Nullable Leader leader,
-        @Stored("driver") @Nullable Driver driver) {
+        @Stored("driver") @Nullable Driver driver,
+        @Stored("stopPhase") @Nullable StopPhase stopPhase) {
     static final int FORMAT_VERSION = 2;
 
     /** A pid is reused, but not with the same start time within one boot. */
@@ -35,6 +37,20 @@ record ProcessRecord(
             @Stored("stopGraceMillis") long stopGraceMillis,
             @Stored("monitorSocket") @Nullable String monitorSocket) {}
 
+    /** The stored names have equal lengths, because a record is overwritten without truncation. */
+    enum StopPhase {
+        /** The stop signal may not have been sent. */
+        @Stored("requested")
+        REQUESTED,
+        /** The session has received SIGTERM. */
+        @Stored("signalled")
+        SIGNALLED
+    }
+
+    ProcessRecord withStopPhase(StopPhase phase) {
+        return new ProcessRecord(formatVersion, dataDirectory, instance, machineBootId, leader, driver, phase);
+    }
+
     ProcessRecord withLeader(ProcessStatus process) {
         return new ProcessRecord(
                 formatVersion,
@@ -42,7 +58,8 @@ record ProcessRecord(
                 instance,
                 machineBootId,
                 new Leader(process.pid(), process.startTicks()),
-                driver);
+                driver,
+                stopPhase);
     }
 
     /** {@code process} must be one of the instance's. The leader enters its own session only just after it starts. */

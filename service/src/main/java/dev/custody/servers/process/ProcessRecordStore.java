@@ -74,7 +74,8 @@ final class ProcessRecordStore {
                 instance,
                 ProcessStatus.readMachineBootId(),
                 null,
-                driver);
+                driver,
+                null);
         Files.createDirectories(getWorkingDirectory(instance));
         Path temporaryFile = Files.write(getServerFile(instance, ".tmp"), CODEC.encode(record));
         Files.move(temporaryFile, getServerFile(instance, RECORD_SUFFIX), StandardCopyOption.ATOMIC_MOVE);
@@ -109,7 +110,12 @@ final class ProcessRecordStore {
         }
         for (ProcessRecord record : scan.listInheritedRecords()) {
             if (record.dataDirectory().equals(dataDirectory.toString())) {
-                records.putIfAbsent(record.instance().instanceId(), record);
+                // A file restored from old media can predate the stop request.
+                records.merge(
+                        record.instance().instanceId(),
+                        record,
+                        (stored, inherited) ->
+                                stored.stopPhase() == null && inherited.stopPhase() != null ? inherited : stored);
             }
         }
         return List.copyOf(records.values());

@@ -90,6 +90,54 @@ class ProcessDriverTest {
         assertThat(listPids()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"intact", "deleted", "restored"})
+    void adoptsStopRequestWithoutRepeatingSigterm(String recordState) throws IOException {
+        Path directory = dataDirectory.resolve("servers/orders");
+        Path recordFile = directory.resolve("db.process");
+        ProcessDriver driver = openDriver("sh", "-c", """
+            trap 'echo TERM >> signals' TERM
+            touch ready
+            until [ -e exit ]; do sleep 0.05; done
+            """);
+        driver.startInstance(instance, createServer(Map.of()));
+        await().until(() -> Files.exists(directory.resolve("ready")));
+        byte[] earlierRecord = Files.readAllBytes(recordFile);
+        assertThat(openDriver("false").wasStopRequested(instance)).isFalse();
+        driver.requestStop(instance);
+        await().until(() -> Files.exists(directory.resolve("signals")));
+        if (!recordState.equals("intact")) {
+            Files.delete(recordFile);
+        }
+        if (recordState.equals("restored")) {
+            Files.write(recordFile, earlierRecord);
+        }
+
+        ProcessDriver restartedDriver = openDriver("false");
+        assertThat(restartedDriver.wasStopRequested(instance)).isTrue();
+        restartedDriver.requestStop(instance);
+        Files.createFile(directory.resolve("exit"));
+        waitForState(restartedDriver, State.EXITED);
+
+        assertThat(Files.readAllLines(directory.resolve("signals"))).containsExactly("TERM");
+    }
+
+    @Test
+    void sendsSigtermIfNodeCrashedBetweenRecordAndSignal() throws IOException {
+        startSessionLeader(openDriver("sleep", "60"));
+        var store = new ProcessRecordStore(dataDirectory);
+        ProcessRecord earlierReleaseRecord = store.createRecord(instance, null);
+        assertThat(openDriver("false").wasStopRequested(instance)).isFalse();
+        store.deleteRecord(instance);
+        store.updateRecord(earlierReleaseRecord.withStopPhase(ProcessRecord.StopPhase.REQUESTED));
+
+        ProcessDriver restartedDriver = openDriver("false");
+        assertThat(restartedDriver.wasStopRequested(instance)).isTrue();
+        restartedDriver.requestStop(instance);
+
+        waitForState(restartedDriver, State.EXITED);
+    }
+
     @Test
     void adoptsProcessWhosePidWasNeverRecorded() throws IOException {
         long pid = startSessionLeader(openDriver("sleep", "60"));
