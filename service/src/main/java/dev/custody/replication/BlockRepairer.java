@@ -262,13 +262,13 @@ final class BlockRepairer {
     }
 
     /** A replica may have applied entries that a recovery has abandoned since. One term has only one log. */
-    private boolean hasAppliedEntry(long index, long term) {
+    boolean hasAppliedEntry(long index, long term) {
         GroupLog log = getStore().getLog();
         return log.getTerm(Math.max(index, log.getFirstIndex() - 1)) == term;
     }
 
     /** Lists the live in-sync peers or, if there is none, all live peers. One that lags may lack the layer. */
-    private List<NodeId> listCurrentPeers() {
+    List<NodeId> listCurrentPeers() {
         List<NodeId> peers = listLivePeers();
         List<NodeId> members =
                 peers.stream().filter(replica.getPlacement().inSync()::contains).toList();
@@ -285,7 +285,7 @@ final class BlockRepairer {
         return replica.getCopy().getStore();
     }
 
-    private List<NodeId> listLivePeers() {
+    List<NodeId> listLivePeers() {
         return Placements.listInvolvedNodes(replica.getPlacement()).stream()
                 .map(context.detector()::findLiveBoot)
                 .filter(Objects::nonNull)

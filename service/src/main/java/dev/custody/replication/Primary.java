@@ -163,6 +163,7 @@ final class Primary implements Role, ReplicatedLog {
         exclusive = exclusive || !context.leases().hasOutstandingGrant(getGroupId(), term);
         followers.reconcileState(exclusive);
         if (copy.getAppliedIndex() < log.getLastIndex()
+                || isReadyToServe()
                 || !leaseCallbacks.isEmpty()
                 || !confirmationCallbacks.isEmpty()) {
             progressTask.scheduleRun();
@@ -255,6 +256,7 @@ final class Primary implements Role, ReplicatedLog {
 
     private void makeProgress() {
         replica.markUnsettled();
+        startServingIfReady();
         advanceCommitIndex();
         if (copy.applyEntries(commitIndex, this::handleAppliedEntry)) {
             progressTask.scheduleRun();
@@ -280,11 +282,24 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     private void handleAppliedEntry() {
-        if (copy.getAppliedIndex() == termStartIndex) {
+        startServingIfReady();
+        commitCallbacks.runCallbacks(copy.getAppliedIndex());
+    }
+
+    private void startServingIfReady() {
+        if (isReadyToServe()) {
             serving = true;
             copy.getStateMachine().startPrimary(this);
         }
-        commitCallbacks.runCallbacks(copy.getAppliedIndex());
+    }
+
+    /** A copy that may be truncated serves only if no other member can verify or replace it. */
+    private boolean isReadyToServe() {
+        return !serving
+                && copy.getAppliedIndex() == termStartIndex
+                && (!replica.getTailVerifier().isPending()
+                        || replica.getPlacement().inSync().size() == 1
+                        || followers.isEveryMemberDamaged());
     }
 
     private void requestSync() {

@@ -24,6 +24,7 @@ final class Replica {
     private final Failover failover;
     private final BlockRepairer repairer;
     private final CopyGuard guard;
+    private final TailVerifier tailVerifier;
     private LocalCopy copy;
     private Placement placement;
     private @Nullable Placement pendingProposal;
@@ -42,6 +43,7 @@ final class Replica {
         failover = new Failover(context, this);
         repairer = new BlockRepairer(context, this);
         guard = new CopyGuard(context, this);
+        tailVerifier = new TailVerifier(context, this);
     }
 
     UUID getGroupId() {
@@ -58,6 +60,10 @@ final class Replica {
 
     BlockRepairer getRepairer() {
         return repairer;
+    }
+
+    TailVerifier getTailVerifier() {
+        return tailVerifier;
     }
 
     boolean isCopyKept() {
@@ -136,6 +142,7 @@ final class Replica {
     void reconcileState() {
         guard.reconcileState();
         repairer.reconcileState();
+        tailVerifier.reconcileState();
         if (role != null) {
             role.reconcileState();
         }
@@ -263,6 +270,7 @@ final class Replica {
                 && pendingProposal == null
                 && !copy.isDamaged()
                 && repairer.isIdle()
+                && !tailVerifier.isPending()
                 && placement.term() == copy.getTerm()
                 && placement.primary() != null
                 && placement.inSync().contains(placement.primary())

@@ -6,6 +6,8 @@ import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.CopyAnswer;
 import dev.custody.replication.ReplicationMessage.CopyQuery;
+import dev.custody.replication.ReplicationMessage.ExtentReply;
+import dev.custody.replication.ReplicationMessage.ExtentRequest;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
@@ -267,6 +269,10 @@ public final class ReplicaManager {
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveBlocks(sender, reply));
             case RepairRefusal refusal ->
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveRefusal(sender, refusal.range()));
+            case ExtentRequest request ->
+                runOnReplica(groupId, replica -> replica.getTailVerifier().answerRequest(sender, request.query()));
+            case ExtentReply reply ->
+                runOnReplica(groupId, replica -> replica.getTailVerifier().receiveReply(sender, reply));
             case RevokeLease revocation -> {
                 runOnReplica(groupId, replica -> replica.raiseTerm(revocation.term()));
                 context.outbox().send(sender, new LeaseRevoked(groupId, revocation.term()));

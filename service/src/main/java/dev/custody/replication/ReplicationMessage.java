@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
 import dev.custody.model.LogPosition;
 import dev.custody.model.Wire;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
@@ -8,6 +9,7 @@ import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaHeader;
 import dev.custody.storage.StateBudget;
+import dev.custody.storage.TailCheck;
 import dev.custody.transport.Message;
 import java.util.List;
 import java.util.UUID;
@@ -185,6 +187,21 @@ public sealed interface ReplicationMessage extends Message {
             return new LogPosition(lastTerm, lastIndex);
         }
     }
+
+    @Wire(92)
+    record ExtentRequest(@Wire(1) UUID groupId, @Wire(2) TailCheck.Query query) implements ReplicaMessage {}
+
+    /** The data extents of {@code query} up to {@code endAddress}, at the sender's applied entry. A damaged sender may omit some. */
+    @Wire(93)
+    record ExtentReply(
+            @Wire(1) UUID groupId,
+            @Wire(2) TailCheck.Query query,
+            @Wire(3) List<Extent> extents,
+            @Wire(4) long endAddress,
+            @Wire(5) long appliedIndex,
+            @Wire(6) long appliedTerm,
+            @Wire(7) boolean damaged)
+            implements ReplicaMessage {}
 
     /** Only a replica that has applied {@code minAppliedIndex} has the right versions of the blocks. */
     @Wire(21)

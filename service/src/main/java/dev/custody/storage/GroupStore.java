@@ -33,4 +33,6 @@ public interface GroupStore {
 
     /** Starts to repair {@code damage}, which has {@link CorruptDataException#getDamagedBlocks}. The caller closes it. */
     BlockRepair startRepair(CorruptDataException damage);
+
+    TailCheck getTailCheck();
 }

@@ -42,6 +42,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private final DiskGroupLog log;
     private final DiskLayers layers;
     private final RunTrimmer trimmer;
+    private final DiskTailCheck tailCheck;
 
     /** Contains the files of the durable image, and those of the live state other than the newest log segments. */
     private final FileRegistry.Hold hold;
@@ -76,6 +77,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         log = new DiskGroupLog(context, this, shard, image.log());
         layers = new DiskLayers(context, this, tree, log);
         trimmer = new RunTrimmer(context);
+        tailCheck = new DiskTailCheck(this);
+        tailCheck.startCheck(image.unverifiedTailAddresses());
     }
 
     @Override
@@ -141,6 +144,11 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         return repair;
     }
 
+    @Override
+    public DiskTailCheck getTailCheck() {
+        return tailCheck;
+    }
+
     void removeRepair(DiskBlockRepair repair) {
         repairs.remove(repair);
     }
@@ -148,6 +156,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     /** Records that the entry at {@code index} is writing {@code blocks} to the layer. */
     void recordWrite(long layerId, long index, BlockBatch blocks) {
         tree.setLastWriteIndex(layerId, index);
+        tailCheck.recordWrite(layerId, blocks);
         repairs.forEach(repair -> repair.recordWrite(layerId, blocks));
     }
 
@@ -293,7 +302,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
                 machineState,
                 tree.getBase(),
                 tree.freezeLayers(),
-                log.captureLog(exportedIndex, isVolumeFull));
+                log.captureLog(exportedIndex, isVolumeFull),
+                tailCheck.getTailAddresses());
     }
 
     void completeCheckpoint(GroupCheckpoint.Result result) {

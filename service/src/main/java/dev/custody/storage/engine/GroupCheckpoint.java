@@ -20,7 +20,8 @@ record GroupCheckpoint(
         byte[] machineState,
         Base base,
         List<LayerTree.FrozenLayer> layers,
-        DiskGroupLog.Capture log) {
+        DiskGroupLog.Capture log,
+        List<Long> unverifiedTailAddresses) {
     /** {@code fileNames} are those of {@code image}. */
     record Result(GroupCheckpoint capture, GroupImage image, byte[] encodedImage, List<String> fileNames) {}
 
@@ -39,7 +40,13 @@ record GroupCheckpoint(
             layerImages.add(layer.image().withNewerRuns(writer.finishReferenceRun(endSegmentNumber)));
         }
         GroupImage image = new GroupImage(
-                group.getGroupId(), appliedIndex, machineState, base, layerImages, log.writeArchives(context, output));
+                group.getGroupId(),
+                appliedIndex,
+                machineState,
+                base,
+                layerImages,
+                log.writeArchives(context, output),
+                unverifiedTailAddresses);
         return new Result(this, image, image.encode(), image.listFiles());
     }
 }

@@ -1,5 +1,7 @@
 package dev.custody.storage.engine;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.model.Cbor;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
@@ -16,6 +18,7 @@ import java.util.UUID;
  * The durable state of one replica, apart from later records of the write-ahead log.
  *
  * @param layers the root first, and each parent before its children
+ * @param unverifiedTailAddresses those of an incomplete {@link DiskTailCheck}
  */
 record GroupImage(
         @Stored("groupId") UUID groupId,
@@ -23,8 +26,17 @@ record GroupImage(
         @Stored("machineState") byte[] machineState,
         @Stored("base") Base base,
         @Stored("layers") List<LayerImage> layers,
-        @Stored("log") LogImage log) {
+        @Stored("log") LogImage log,
+        @Stored("unverifiedTailAddresses") List<Long> unverifiedTailAddresses) {
     private static final Cbor CBOR = new Cbor(List.of());
+
+    GroupImage {
+        unverifiedTailAddresses = requireNonNullElse(unverifiedTailAddresses, List.of());
+    }
+
+    GroupImage(UUID groupId, long appliedIndex, byte[] machineState, Base base, List<LayerImage> layers, LogImage log) {
+        this(groupId, appliedIndex, machineState, base, layers, log, List.of());
+    }
 
     static GroupImage createEmpty(UUID groupId) {
         LayerImage root = new LayerImage(new LayerLink(Layers.INITIAL_LAYER_ID, Layers.EMPTY), List.of());

@@ -5,12 +5,13 @@ import static dev.custody.storage.engine.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.custody.model.Extent;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.StorageOptions;
+import dev.custody.storage.TailCheck;
 import dev.custody.storage.file.FileKind;
-import dev.custody.storage.layer.Base;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base's two files agree with each other, and only the manifest knows what they must hold. */
 class BaseIntegrityTest {
@@ -118,17 +118,34 @@ class BaseIntegrityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an earlier release recorded only an upper bound on the blocks of a base",
-            withExceptions = AssertionError.class)
-    void reportsTruncationThatPrecedesUpgrade() {
+    void keepsTailCheckAcrossRecountFoldAndRestart() {
         convertToEarlierRelease();
         truncateBothFiles();
-
         fixture.restart();
+        fixture.write(ROOT, TestBlocks.createData(2 * BLOCK_COUNT, 1, 2));
         fixture.finishBackgroundWork();
+        fixture.restart();
+        TailCheck check = fixture.getGroup().getTailCheck();
 
-        assertThat(fixture.reportedDamage).isNotEmpty();
+        assertThat(check.findQuery().range().startAddress()).isEqualTo(8);
+        assertThatThrownBy(() -> compareWithExtent(check, 8, BLOCK_COUNT)).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    void tailCheckAcceptsBlockThatIsWrittenAndTrimmedAfterQuery() {
+        convertToEarlierRelease();
+        fixture.restart();
+        TailCheck check = fixture.getGroup().getTailCheck();
+        assertThat(check.findQuery()).isNotNull();
+        fixture.write(ROOT, TestBlocks.createData(20, 1, 2));
+        fixture.write(ROOT, TestBlocks.createZeroes(20, 21));
+
+        compareWithExtent(check, 20, 21);
+
+        assertThat(check.findQuery()).isNull();
+        fixture.finishBackgroundWork();
+        fixture.restart();
+        assertThat(fixture.getGroup().getTailCheck().isPending()).isFalse();
     }
 
     /** Few addresses beside page boundaries, so that zeroes often cover whole pages and parts of them. */
@@ -203,15 +220,14 @@ class BaseIntegrityTest {
         assertThat(fixture.reportedDamage).isEmpty();
     }
 
+    private static void compareWithExtent(TailCheck check, long startAddress, long endAddress) {
+        check.compareExtents(new Layers.ExtentSlice(
+                List.of(new Extent(startAddress, endAddress, false)),
+                check.findQuery().range().endAddress()));
+    }
+
     private void convertToEarlierRelease() {
-        volume.truncateFile(fixture.getOnlyFile(FileKind.BASE_CHECKSUMS), BLOCK_COUNT * ENTRY_BYTES);
-        Manifest manifest = Manifest.readOrCreate(volume, new Random(1));
-        GroupImage image = GroupImage.decode(manifest.groupImages().getFirst());
-        Base base = new Base(image.base().fileNumbers(), BLOCK_COUNT, 0, null, null);
-        byte[] releasedImage = new GroupImage(
-                        image.groupId(), image.appliedIndex(), image.machineState(), base, image.layers(), image.log())
-                .encode();
-        new Manifest(manifest.salt(), manifest.firstSegmentNumber(), List.of(releasedImage)).writeDurably(volume);
+        EarlierRelease.convertBase(volume);
     }
 
     private void truncateBothFiles() {

@@ -1,0 +1,76 @@
+package dev.custody.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.replication.ReplicationMessage.CopyOffer;
+import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.engine.EarlierRelease;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All three replicas start with a base of release 0.2.0. */
+class UpgradeTest extends GroupFixture {
+    @BeforeEach
+    void convertBases() {
+        region.commitWrites(groupId, 16);
+        runForSeconds(120);
+        cutPower("n1", "n2", "n3");
+        List.of("n1", "n2", "n3")
+                .forEach(name -> EarlierRelease.convertBase(region.getNode(name).getVolume()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2", "n3"})
+    void rebuildsTruncatedReplicaBeforeItServes(String nodeName) {
+        EarlierRelease.truncateBase(region.getNode(nodeName).getVolume(), 8);
+
+        long replyMillis = region.getScheduler().getTimeMillis() + 10_000;
+        region.getFabric().setDropFilter(message -> region.getScheduler().getTimeMillis() < replyMillis
+                && message instanceof ReplicationMessage.ReplicationBatch batch
+                && batch.messages().stream().anyMatch(ReplicationMessage.ExtentReply.class::isInstance));
+        startNodes("n1", "n2", "n3");
+
+        region.waitUntil("the truncated replica is replaced", () -> {
+            region.listPrimaries(groupId)
+                    .forEach(node -> node.findStateMachine(groupId).verifyBlocks());
+            return region.isFullyReplicated(groupId) && !isCheckPending(nodeName);
+        });
+        assertGroupConvergesWith(19);
+    }
+
+    @Test
+    void rebuildsNoIntactReplica() {
+        var recorder = new MessageRecorder(region.getFabric());
+
+        startNodes("n1", "n2", "n3");
+        runForSeconds(10);
+
+        assertGroupConvergesWith(19);
+        assertThat(recorder.listMessages(CopyOffer.class)).isEmpty();
+        assertThat(List.of("n1", "n2", "n3")).noneMatch(this::isCheckPending);
+    }
+
+    @Test
+    void recoversFromSoleUnverifiedCopy() {
+        startNodes("n1");
+        runForSeconds(10);
+
+        recoverGroup(Set.of("n2", "n3"), true);
+        List.of("n2", "n3").forEach(name -> region.getNode(name).replaceVolume(new InMemoryVolume()));
+        startNodes("n2", "n3");
+
+        assertGroupConvergesWith(19);
+    }
+
+    private boolean isCheckPending(String nodeName) {
+        return region.getNode(nodeName)
+                .getStore()
+                .openGroup(groupId)
+                .getTailCheck()
+                .isPending();
+    }
+}
