@@ -29,9 +29,10 @@ class UpgradeTest extends GroupFixture {
         EarlierRelease.truncateBase(region.getNode(nodeName).getVolume(), 8);
 
         long replyMillis = region.getScheduler().getTimeMillis() + 10_000;
-        region.getFabric().setDropFilter(message -> region.getScheduler().getTimeMillis() < replyMillis
-                && message instanceof ReplicationMessage.ReplicationBatch batch
-                && batch.messages().stream().anyMatch(ReplicationMessage.ExtentReply.class::isInstance));
+        region.getFabric()
+                .setDropFilter(message -> region.getScheduler().getTimeMillis() < replyMillis
+                        && message instanceof ReplicationMessage.ReplicationBatch batch
+                        && batch.messages().stream().anyMatch(ReplicationMessage.ExtentReply.class::isInstance));
         startNodes("n1", "n2", "n3");
 
         region.waitUntil("the truncated replica is replaced", () -> {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base's two files agree with each other, and only the manifest knows what they must hold. */
 class BaseIntegrityTest {
@@ -129,6 +130,19 @@ class BaseIntegrityTest {
 
         assertThat(check.findQuery().range().startAddress()).isEqualTo(8);
         assertThatThrownBy(() -> compareWithExtent(check, 8, BLOCK_COUNT)).isInstanceOf(CorruptDataException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only addresses beyond the end of the files are compared",
+            withExceptions = AssertionError.class)
+    void tailCheckFindsHoleThatPrecedesUpgrade() {
+        convertToEarlierRelease();
+        punchBothFiles();
+        fixture.restart();
+
+        assertThatThrownBy(() -> compareWithExtent(fixture.getGroup().getTailCheck(), 0, BLOCK_COUNT))
+                .isInstanceOf(CorruptDataException.class);
     }
 
     @Test
