@@ -21,6 +21,7 @@ import dev.custody.group.delta.StallDetector;
 import dev.custody.group.io.DiskReader;
 import dev.custody.group.io.DiskWriter;
 import dev.custody.group.io.ReadQueue;
+import dev.custody.group.io.WriteBudget;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.LagControl;
 import dev.custody.group.peer.WriteTimes;
@@ -60,6 +61,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final ShardServices shard;
     private final DiskReader reader;
     private final DiskWriter writer;
+    private final WriteBudget.Account writeAccount;
     private final GroupMirror mirror;
     private final LagControl lag;
     private final ServerControl servers;
@@ -88,6 +90,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.context = context;
         this.shard = shard;
         var otherGroups = new OtherGroups(context, shard.groups());
+        this.writeAccount = shard.writeBudget().openAccount();
         this.reader = new DiskReader(context);
         this.servers = new ServerControl(context, shard.context().servers());
         this.mirror = new GroupMirror(
@@ -123,7 +126,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
         this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
-        this.writer = new DiskWriter(context, lag, cloneRequests);
+        this.writer = new DiskWriter(context, lag, cloneRequests, writeAccount);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
         this.backupExpiry = new BackupExpiry(context);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
@@ -154,11 +157,13 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         if (!runningCalls.addCall(caller, call)) {
             return;
         }
+        // The callbacks must not retain a write's data, because its acknowledgement can be held after the commit.
+        Call header = removeWriteData(call);
         Consumer<GroupMessage> finish = message -> {
-            runningCalls.removeCall(caller, call);
+            runningCalls.removeCall(caller, header);
             shard.context().regionNetwork().send(caller.name(), message);
         };
-        Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(call.callId()));
+        Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(header.callId()));
         if (runningCalls.exceedsLimit(call.request())) {
             retryLater.run();
             return;
@@ -167,7 +172,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             if (reply.error() == DiskError.CORRUPT_DATA && context.isRepairExpected()) {
                 retryLater.run();
             } else {
-                finish.accept(new GroupMessage.Response(call.callId(), reply));
+                finish.accept(new GroupMessage.Response(header.callId(), reply));
             }
         };
         if (call.request() instanceof GroupRequest.Read read && read.length() > MAX_SMALL_READ_BYTES) {
@@ -184,6 +189,15 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         if (!runningCalls.isEmpty()) {
             markBusy();
         }
+    }
+
+    private static Call removeWriteData(Call call) {
+        if (!(call.request() instanceof GroupRequest.Write write)) {
+            return call;
+        }
+        var request = new GroupRequest.Write(
+                write.attachment(), write.sessionId(), write.sequence(), write.offset(), write.length(), null);
+        return new Call(call.groupId(), call.callId(), request);
     }
 
     private boolean mayReadOrigin(GroupRequest.Read read) {
@@ -378,6 +392,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         shard.ticker().removePrimary(this);
         shard.reservations().cancelQueries(context.getGroupId());
         context.stop();
+        writeAccount.closeAccount();
         mirror.stop();
         servers.stop();
         audit.stop();

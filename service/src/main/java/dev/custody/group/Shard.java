@@ -4,6 +4,7 @@ import dev.custody.custody.PeerRecord;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.io.ReadQueue;
+import dev.custody.group.io.WriteBudget;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.NodeBranchLoad;
@@ -68,6 +69,7 @@ public final class Shard {
                 new ScanQueue(context.loop(), store),
                 new ReadQueue(context.loop()),
                 new ReadQueue(context.loop()),
+                new WriteBudget(),
                 reservations,
                 SpaceReservations.createLocks(
                         context.loop(), context.regionNetwork(), branchLoad.getReserveLockCount()),

@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.io.ReadQueue;
+import dev.custody.group.io.WriteBudget;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.PrimaryTicker;
@@ -28,6 +29,7 @@ record ShardServices(
         ScanQueue scans,
         ReadQueue localReads,
         ReadQueue cloneReads,
+        WriteBudget writeBudget,
         SpaceReservations reservations,
         SpaceReservations reserveLocks,
         BranchBudget branchBudget,

@@ -9,11 +9,13 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
 import dev.custody.replication.ReplicationMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The calls bypass the gateways' budgets, and stand for the writes of many gateways. */
 final class QueuedWritesTest {
@@ -23,16 +25,9 @@ final class QueuedWritesTest {
     private static final long SESSION_ID = 8;
 
     @Test
-    @ExpectedToFail(
-            value = "only each gateway bounds the writes that a primary queues",
-            withExceptions = AssertionError.class)
     void refusesWritesBeyondAShardsShareOfTheHeap() {
         var pair = new PairFixture(1, WRITE_BYTES);
-        GroupReply.Attached disk = pair.north.awaitReply(
-                GROUP_NAME, new GroupRequest.Attach(GroupOracle.DISK_NAMES.getLast(), null, null));
-        pair.north.awaitReply(
-                GROUP_NAME,
-                new GroupRequest.OpenWriter(disk.attachment(), GATEWAY_ID, SESSION_ID, disk.writerSessionId()));
+        GroupReply.Attached disk = openWriter(pair);
         Set<Long> unansweredCallIds = new HashSet<>();
         pair.north.region().getNetwork().setDropFilter(message -> {
             switch (message) {
@@ -59,5 +54,53 @@ final class QueuedWritesTest {
         pair.scheduler.runFor(Duration.ofMillis(500));
 
         assertThat((long) unansweredCallIds.size() * WRITE_BYTES).isLessThanOrEqualTo(512 << 20);
+    }
+
+    @Test
+    void resendsRefusedWritesTogetherAndAppliesThemInOrder() {
+        int writeCount = 200;
+        int strideBytes = 4096;
+        var pair = new PairFixture(1, 2 * WRITE_BYTES);
+        GroupReply.Attached disk = openWriter(pair);
+        Set<Long> refusedCallIds = new HashSet<>();
+        pair.north.region().getNetwork().setDropFilter(message -> {
+            if (message instanceof GroupMessage.RetryLater retry) {
+                refusedCallIds.add(retry.callId());
+            }
+            return message instanceof ReplicationMessage;
+        });
+        byte[] expectedData = new byte[2 * WRITE_BYTES];
+        List<CompletableFuture<GroupReply.Written>> replies = new ArrayList<>();
+        for (int sequence = 1; sequence <= writeCount; sequence++) {
+            byte[] data = new byte[WRITE_BYTES];
+            Arrays.fill(data, (byte) sequence);
+            int offset = sequence * strideBytes;
+            System.arraycopy(data, 0, expectedData, offset, WRITE_BYTES);
+            var write = new GroupRequest.Write(disk.attachment(), SESSION_ID, sequence, offset, WRITE_BYTES, data);
+            replies.add(pair.findPrimary(pair.north)
+                    .getProcess()
+                    .client()
+                    .call(Names.deriveGroupId(GROUP_NAME), write, Duration.ofMinutes(1)));
+            pair.scheduler.runFor(Duration.ofMillis(refusedCallIds.isEmpty() ? 1 : 100));
+        }
+        assertThat(refusedCallIds).isNotEmpty();
+
+        pair.north.region().getNetwork().setDropFilter(_ -> false);
+        var lastAdmittedReply = replies.get(writeCount - refusedCallIds.size() - 1);
+        pair.scheduler.runUntil("the admitted writes are answered", lastAdmittedReply::isDone, Site.RECOVERY_TIMEOUT);
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().error() == null);
+        var read = new GroupRequest.Read(disk.attachment(), 0, expectedData.length);
+        assertThat(pair.north.awaitReply(GROUP_NAME, read).data()).isEqualTo(expectedData);
+    }
+
+    private static GroupReply.Attached openWriter(PairFixture pair) {
+        GroupReply.Attached disk = pair.north.awaitReply(
+                GROUP_NAME, new GroupRequest.Attach(GroupOracle.DISK_NAMES.getLast(), null, null));
+        pair.north.awaitReply(
+                GROUP_NAME,
+                new GroupRequest.OpenWriter(disk.attachment(), GATEWAY_ID, SESSION_ID, disk.writerSessionId()));
+        return disk;
     }
 }

@@ -19,6 +19,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.model.WriteRestriction;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
@@ -37,6 +38,7 @@ public final class DiskWriter {
     private final PrimaryContext context;
     private final LagControl lag;
     private final GapGuard gaps;
+    private final WriteBudget.Account account;
     private final WaitMeter commitMeter;
 
     /** The writes proposed and not yet applied, oldest first. */
@@ -48,10 +50,11 @@ public final class DiskWriter {
     /** When a write last found no space. A waiting write repeats that check, so a long gap means a new shortage. */
     private long lastShortageMillis;
 
-    public DiskWriter(PrimaryContext context, LagControl lag, GapGuard gaps) {
+    public DiskWriter(PrimaryContext context, LagControl lag, GapGuard gaps, WriteBudget.Account account) {
         this.context = context;
         this.lag = lag;
         this.gaps = gaps;
+        this.account = account;
         this.commitMeter = context.createWriteMeter();
     }
 
@@ -85,14 +88,31 @@ public final class DiskWriter {
         context.publish(() -> respond.accept(new GroupReply.Acknowledged()));
     }
 
-    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing. */
+    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing, or the budget is full. */
     public void write(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
         if (answerIfInvalidOrDuplicate(request, respond)) {
             return;
         }
+        if (request.isLarge() && !fitsBudget(request.countDataBytes())) {
+            retryLater.run();
+            return;
+        }
+        account.addBytes(request.countDataBytes());
         // Started on arrival, so that the reads of all queued writes run concurrently.
         PartialBlockPrefetch prefetch = PartialBlockPrefetch.startIfUnaligned(context, request);
-        context.getWriteQueue().submitWrite(() -> tryWrite(request, prefetch, respond, retryLater));
+        context.getWriteQueue().submitWrite(() -> {
+            WaitReason reason = tryWrite(request, prefetch, respond, retryLater);
+            if (reason == null) {
+                account.addBytes(-request.countDataBytes());
+            }
+            return reason;
+        });
+    }
+
+    /** A paced or held group gets no share, because its writes can stay queued for long. */
+    private boolean fitsBudget(int byteCount) {
+        return account.fitsUnrestricted(byteCount)
+                || (account.fitsShare(byteCount) && lag.computeRestriction() == WriteRestriction.NONE);
     }
 
     /** A write that would be refused needs no admission. */
@@ -116,6 +136,7 @@ public final class DiskWriter {
     }
 
     public void handleWriteCommit() {
+        account.addBytes(-uncommittedWrites.getFirst().getBytes().length);
         context.getLogLimits()
                 .addUncommittedBytes(-uncommittedWrites.removeFirst().getBytes().length);
         context.getWriteQueue().scheduleRetry(WaitReason.UNCOMMITTED_BYTES);
@@ -251,6 +272,7 @@ public final class DiskWriter {
         uncommittedWrites.addLast(blocks);
         commitMeter.recordState(WaitReason.COMMIT, uncommittedWrites.size());
         context.getLogLimits().addUncommittedBytes(blocks.getBytes().length);
+        account.addBytes(blocks.getBytes().length);
         // Zeroes cross the link as a range, and a smaller write as a whole block.
         lag.chargeWrite(request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length()));
         context.propose(

@@ -246,7 +246,18 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(4) long offset,
             @Wire(5) long length,
             @Wire(6) byte @Nullable [] data)
-            implements GroupRequest<GroupReply.Written> {}
+            implements GroupRequest<GroupReply.Written> {
+        private static final int MAX_SMALL_WRITE_BYTES = 32 << 10;
+
+        public int countDataBytes() {
+            return data == null ? 0 : data.length;
+        }
+
+        /** Returns whether a primary may refuse this write for lack of memory. */
+        public boolean isLarge() {
+            return countDataBytes() > MAX_SMALL_WRITE_BYTES;
+        }
+    }
 
     /** Reports that the client of an {@link UnguardedWriter} has closed its connection. */
     @Wire(40)

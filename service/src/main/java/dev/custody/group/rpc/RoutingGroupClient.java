@@ -8,9 +8,11 @@ import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -31,6 +33,9 @@ public final class RoutingGroupClient implements GroupClient {
         long retryDelayMillis;
         long term;
         long connectionGeneration;
+
+        /** Whether {@code RetryLater} has arrived since the call was last sent. */
+        boolean isRefused;
 
         PendingCall(GroupMessage.Call message, CompletableFuture<GroupReply> future, long deadlineMillis) {
             this.message = message;
@@ -78,6 +83,7 @@ public final class RoutingGroupClient implements GroupClient {
     public void handleRetryLater(GroupMessage.RetryLater retry) {
         PendingCall call = pendingCalls.get(retry.callId());
         if (call != null) {
+            call.isRefused = true;
             call.sendMillis = loop.getMonotonicMillis() + call.retryDelayMillis;
             call.retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, call.retryDelayMillis + SCAN_INTERVAL.toMillis());
         }
@@ -103,6 +109,7 @@ public final class RoutingGroupClient implements GroupClient {
     private void scanPendingCalls() {
         isScanScheduled = false;
         long nowMillis = loop.getMonotonicMillis();
+        Set<Long> resentSessionIds = new HashSet<>();
         for (PendingCall call : List.copyOf(pendingCalls.values())) {
             if (nowMillis >= call.deadlineMillis) {
                 call.future.completeExceptionally(
@@ -110,6 +117,15 @@ public final class RoutingGroupClient implements GroupClient {
             }
             if (call.future.isDone()) {
                 pendingCalls.remove(call.message.callId());
+            } else if (call.isRefused && call.message.request() instanceof GroupRequest.Write write) {
+                // A write that kept its own delay would be a gap, at which the primary refuses all newer ones.
+                if (resentSessionIds.contains(write.sessionId())) {
+                    call.sendMillis = nowMillis;
+                }
+                sendIfDue(call, nowMillis);
+                if (!call.isRefused && write.isLarge()) {
+                    resentSessionIds.add(write.sessionId());
+                }
             } else {
                 sendIfDue(call, nowMillis);
             }
@@ -127,6 +143,7 @@ public final class RoutingGroupClient implements GroupClient {
         if (placement.term() == call.term && generation == call.connectionGeneration && nowMillis < call.sendMillis) {
             return;
         }
+        call.isRefused = false;
         call.term = placement.term();
         call.connectionGeneration = generation;
         call.sendMillis = nowMillis + call.resendDelayMillis;
