@@ -1,5 +1,8 @@
 package dev.custody.cli;
 
+import dev.custody.api.model.ApiError;
+import dev.custody.cli.client.ApiException;
+
 /** An expected failure of a command. {@link Main} prints its message without a stack trace. */
 public final class CommandException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -17,5 +20,12 @@ public final class CommandException extends RuntimeException {
 
     public int getExitCode() {
         return exitCode;
+    }
+
+    /** Gives the API's refusal its exit code, and returns any other {@code exception} unchanged. */
+    public static RuntimeException convertRefusal(ApiException exception) {
+        return exception.getCode() == ApiError.Code.REFUSED
+                ? new CommandException(ExitCode.REFUSED, String.valueOf(exception.getMessage()))
+                : exception;
     }
 }

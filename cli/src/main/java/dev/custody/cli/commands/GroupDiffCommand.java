@@ -3,9 +3,11 @@ package dev.custody.cli.commands;
 import static dev.custody.cli.commands.Formats.formatBytes;
 
 import dev.custody.api.model.GroupDiff;
+import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RegionResponses;
 import java.util.Collection;
@@ -28,7 +30,12 @@ final class GroupDiffCommand extends ClusterCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        RegionResponses<GroupDiff> diffs = reportFailures(groupReference.findInRegions(cluster, ApiClient::findDiff));
+        RegionResponses<GroupDiff> diffs;
+        try {
+            diffs = reportFailures(groupReference.findInRegions(cluster, ApiClient::findDiff));
+        } catch (ApiException exception) {
+            throw CommandException.convertRefusal(exception);
+        }
         diffs.responses().values().stream()
                 .filter(diff -> diff.forkSnapshot() == null)
                 .forEach(diff -> output.printWarning(

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.api.model.ApiError;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
@@ -24,10 +23,7 @@ abstract class MaintenanceCommand extends ClusterCommand {
         try {
             return runMaintenance(new MaintenanceClient(selectRegion(cluster), getDeadline(), output::printWarning));
         } catch (ApiException exception) {
-            if (exception.getCode() == ApiError.Code.REFUSED) {
-                throw new CommandException(ExitCode.REFUSED, String.valueOf(exception.getMessage()));
-            }
-            throw exception;
+            throw CommandException.convertRefusal(exception);
         }
     }
 

@@ -61,6 +61,15 @@ class GroupCommandsTest {
     }
 
     @Test
+    void exitsWithRefusalCodeForRefusedDiff() {
+        cluster.north.setHandler(
+                "/v1/groups/orders/diff", _ -> new ApiError(ApiError.Code.REFUSED, "the group is still being copied"));
+
+        assertThat(cluster.runCommand("group diff orders --region north").exitCode())
+                .isEqualTo(ExitCode.REFUSED);
+    }
+
+    @Test
     void listsBothSidesOfGroupFlaggedInOneRegion() throws IOException {
         JsonNode groups =
                 cluster.runCommand("group list --split --json").parseJson().required("groups");
