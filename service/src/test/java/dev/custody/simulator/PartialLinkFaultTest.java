@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that leave a part of the link or of a region working. The group takes over automatically after 30 s. */
 final class PartialLinkFaultTest {
@@ -170,6 +171,32 @@ final class PartialLinkFaultTest {
 
         pair.scheduler.runFor(Duration.ofSeconds(17));
         assertThat(write).as("a standby that never answers counts as cut off").isDone();
+    }
+
+    /** Two of the standby's five nodes send heartbeats, and it cannot commit. The sender's primary changes every 30 s. */
+    @Test
+    @ExpectedToFail(value = "each new primary restarts the 50 s timeout", withExceptions = AssertionError.class)
+    void acknowledgesWritesWithoutStandbyQuorumWhilePrimariesChange() {
+        pair.enableAutomaticTakeover(Duration.ofHours(1));
+        pair.north.region().addStoppedPeerNodes(List.of("south-stopped-1", "south-stopped-2"));
+        pair.restartRegion(pair.north, _ -> {});
+        pair.awaitMirrored();
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+
+        pair.south.region().getNetwork().setDropFilter(PartialLinkFaultTest::carriesAppendAck);
+        pair.findPrimary(pair.south).crash();
+        for (int crashCount = 0; crashCount < 4; crashCount++) {
+            SimulatedNode primary = pair.findPrimary(pair.north);
+            primary.crash();
+            pair.scheduler.runFor(Duration.ofSeconds(4));
+            primary.start();
+            pair.scheduler.runFor(Duration.ofSeconds(26));
+        }
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(write).isCompleted();
     }
 
     @Test

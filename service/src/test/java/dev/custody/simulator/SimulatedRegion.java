@@ -43,6 +43,7 @@ final class SimulatedRegion {
     private final CatalogStore catalog;
     private final JobStore jobStore = new InMemoryJobStore();
     private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<String> stoppedPeerNodeNames = new ArrayList<>();
     private SimulatedNode.NodeProcess controller;
     private Duration auditDelay = AUDIT_DELAY;
     private BiFunction<SimulatedEventLoop, Network, ServerSupervisor> supervisorFactory =
@@ -103,12 +104,19 @@ final class SimulatedRegion {
         auditDelay = delay;
     }
 
+    /** Makes {@code nodeNames}, which never run, addressable on the link. Applies to each node from its next start. */
+    void addStoppedPeerNodes(List<String> nodeNames) {
+        stoppedPeerNodeNames.addAll(nodeNames);
+    }
+
     ShardContext connectNode(NodeId id, SimulatedEventLoop loop) {
+        List<String> peerNodeNames = new ArrayList<>(listNodeNames(pair.peerRegion()));
+        peerNodeNames.addAll(stoppedPeerNodeNames);
         Network regionNetwork = NodeMessages.createRelayingNetwork(loop, network.attachNode(id, loop, listNodeNames()));
         return new ShardContext(
                 loop,
                 regionNetwork,
-                link.attachNode(id, loop, listNodeNames(pair.peerRegion())),
+                link.attachNode(id, loop, peerNodeNames),
                 catalog.openView(id.name(), loop),
                 supervisorFactory.apply(loop, regionNetwork),
                 UnaryOperator.identity(),
