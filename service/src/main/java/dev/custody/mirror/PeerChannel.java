@@ -125,11 +125,14 @@ public final class PeerChannel {
     }
 
     /**
-     * Returns false only if heartbeats rule out a commit in the peer region. A report omits followers that are backlogged or
-     * catching up, and a new primary has no report, so any reachable node may hold a replica.
+     * Returns whether heartbeats suggest that the peer region can commit. A report omits followers that are backlogged or
+     * catching up, and a new primary has no report, so a majority of the peer's nodes also counts as a quorum.
      */
     public boolean mayReachPeerQuorum() {
-        return link.listNodes().stream().filter(link::isReachable).count() > 1
+        List<String> nodeNames = link.listNodes();
+        long reachableCount = nodeNames.stream().filter(link::isReachable).count();
+        return reachableCount > 1
+                && (2 * reachableCount > nodeNames.size() || reachesPeerQuorum())
                 && peerReplicaNodes.stream()
                                 .filter(nodeName -> !link.isReachable(nodeName))
                                 .count()
