@@ -237,6 +237,9 @@ testStep('holds, copies, restores and deletes a backup', async () => {
   await link.click();
   await waitForText(page, 'Stored in south');
   await runAction('south', 'Copy to north');
+  // A click is lost if a poll moves its button between the press and the release.
+  await page.getByRole('region', { name: 'Stored in north' }).waitFor();
+  await page.getByText('A copy from south is running.').waitFor({ state: 'detached' });
   await runAction('south', 'Hold');
   await findButton(page, 'Remove hold…').waitFor();
   await saveScreenshots(page, 'backup');
@@ -245,6 +248,7 @@ testStep('holds, copies, restores and deletes a backup', async () => {
   await runAction('south', 'Restore as new group', 'orders-recovered');
   await runAction('north', 'Restore in place', 'orders');
   await runAction('south', 'Remove hold');
+  await findButton(page, 'Remove hold…').waitFor({ state: 'detached' });
   await runAction('south', 'Delete', 'orders');
   assert.deepEqual(await listBackups(), ['restore_in_place in north', 'stand_down in north']);
   assert.equal((await cluster.readActiveRegions())['orders-recovered'], 'south');
