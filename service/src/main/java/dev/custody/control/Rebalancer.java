@@ -41,7 +41,8 @@ final class Rebalancer implements ControllerListener {
             Set<String> overdueNodes,
             List<Placement> placements,
             Map<UUID, Long> copyBytesByGroup,
-            List<WaitingCopy> waitingCopies) {}
+            List<WaitingCopy> waitingCopies,
+            Map<String, Map<UUID, Long>> storedBytesByNode) {}
 
     Rebalancer(CuratorFramework curator, RegionCaches caches, Duration repairDelay) {
         this.curator = curator;
@@ -86,12 +87,18 @@ final class Rebalancer implements ControllerListener {
                 overdueNodes,
                 placements,
                 caches.collectCopyBytes(placements),
-                caches.collectWaitingCopies(placements));
+                caches.collectWaitingCopies(placements),
+                caches.collectStoredBytes());
         if (input.equals(stableInput)) {
             return;
         }
         List<Placement> changes = ReplicaPlanner.planChanges(
-                nodes, overdueNodes, placements, input.copyBytesByGroup(), input.waitingCopies());
+                nodes,
+                overdueNodes,
+                placements,
+                input.copyBytesByGroup(),
+                input.waitingCopies(),
+                input.storedBytesByNode());
         if (changes.isEmpty()) {
             stableInput = input;
         } else {

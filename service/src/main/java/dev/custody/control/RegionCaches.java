@@ -108,6 +108,13 @@ record RegionCaches(
         return copyBytesByGroup;
     }
 
+    /** Returns the sizes that each live node has published, including those of copies that are out of sync. */
+    Map<String, Map<UUID, Long>> collectStoredBytes() {
+        Map<String, Map<UUID, Long>> storedBytesByNode = new HashMap<>();
+        liveNodes.getValues().forEach((name, report) -> storedBytesByNode.put(name, report.copyBytesByGroup()));
+        return storedBytesByNode;
+    }
+
     /** Returns the reports of each group's present primary. */
     List<WaitingCopy> collectWaitingCopies(List<Placement> groupPlacements) {
         Map<String, Liveness> reports = liveNodes.getValues();

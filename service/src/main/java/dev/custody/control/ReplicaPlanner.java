@@ -41,6 +41,7 @@ final class ReplicaPlanner {
     private static final long JOIN_MARGIN_BYTES = 32 << 20;
 
     private final Map<UUID, Long> copyBytesByGroup;
+    private final Map<String, Map<UUID, Long>> storedBytesByNode;
     private final Set<UUID> largeGroups;
     private final Map<UUID, Set<String>> waitingNodesByGroup = new HashMap<>();
     private final Map<String, NodeStatus> nodesByName;
@@ -58,8 +59,10 @@ final class ReplicaPlanner {
             Set<String> overdueNodes,
             List<Placement> placements,
             Map<UUID, Long> copyBytesByGroup,
-            List<WaitingCopy> waitingCopies) {
+            List<WaitingCopy> waitingCopies,
+            Map<String, Map<UUID, Long>> storedBytesByNode) {
         this.overdueNodes = overdueNodes;
+        this.storedBytesByNode = storedBytesByNode;
         this.copyBytesByGroup = new HashMap<>(copyBytesByGroup);
         largeGroups = copyBytesByGroup.keySet();
         for (WaitingCopy copy : waitingCopies) {
@@ -84,17 +87,21 @@ final class ReplicaPlanner {
      * @param overdueNodes the registered nodes that have been absent for longer than the repair delay
      * @param copyBytesByGroup the sizes of the large groups
      * @param waitingCopies the reports of the groups' primaries
+     * @param storedBytesByNode the sizes of each node's large copies, including those that are out of sync
      */
     static List<Placement> planChanges(
             List<NodeStatus> nodes,
             Set<String> overdueNodes,
             List<Placement> placements,
             Map<UUID, Long> copyBytesByGroup,
-            List<WaitingCopy> waitingCopies) {
-        ReplicaPlanner planner = new ReplicaPlanner(nodes, overdueNodes, placements, copyBytesByGroup, waitingCopies);
+            List<WaitingCopy> waitingCopies,
+            Map<String, Map<UUID, Long>> storedBytesByNode) {
+        ReplicaPlanner planner =
+                new ReplicaPlanner(nodes, overdueNodes, placements, copyBytesByGroup, waitingCopies, storedBytesByNode);
         planner.applyRule(planner::replaceLostReplica);
         planner.applyRule(planner::replaceFullReplica);
         planner.applyRule(planner::replaceWaitingReplica);
+        planner.applyRule(planner::reuseStoredCopy);
         planner.applyRule(planner::replaceRemovedHome);
         planner.applyRule(planner::replaceDrainingReplica);
         planner.applyRule(planner::separateRacks);
@@ -163,6 +170,32 @@ final class ReplicaPlanner {
                         && testNode(
                                 sourceName,
                                 source -> LoadTable.computeUsableBytes(source) < LoadTable.computeUsableBytes(target)));
+    }
+
+    /**
+     * Moves a waiting replica of an under-replicated group to a node that stores an outdated copy. The group must fit on the
+     * target and not on the source, so {@link #replaceWaitingReplica} cannot reverse the move.
+     */
+    private Placement reuseStoredCopy(Placement placement) {
+        if (!waitingNodesByGroup.containsKey(placement.groupId())
+                || placement.inSync().size() >= placement.replicas().size()) {
+            return placement;
+        }
+        for (String source : placement.replicas()) {
+            if (isWaiting(placement, source) && testNode(source, node -> !fitsReplacementCopy(placement, node))) {
+                return loads.listCandidates().stream()
+                        .filter(node -> !placement.replicas().contains(node.name())
+                                && !placement.recovery().keptTerms().containsKey(node.name())
+                                && node.live()
+                                && getStoredBytes(placement, node) > 0
+                                && acceptsOptionalCopy(node)
+                                && fitsReplacementCopy(placement, node))
+                        .findFirst()
+                        .map(target -> substituteNode(placement, source, target.name()))
+                        .orElse(placement);
+            }
+        }
+        return placement;
     }
 
     /** Returns a replica to the in-sync member that it was to leave, unless the next round could start the same move again. */
@@ -305,12 +338,25 @@ final class ReplicaPlanner {
         return LoadTable.hasSpace(target) && incomingCounts.getOrDefault(target.name(), 0) < MAX_INCOMING_COPY_COUNT;
     }
 
-    /** Unfinished copies count with their whole size, although a part may already be stored. */
+    private long getStoredBytes(Placement placement, NodeStatus node) {
+        return storedBytesByNode.getOrDefault(node.name(), Map.of()).getOrDefault(placement.groupId(), 0L);
+    }
+
+    /** A follower catches up from the log, or discards its outdated copy if an image needs that space. */
+    private boolean fitsReplacementCopy(Placement placement, NodeStatus target) {
+        return fitsCopy(placement, target, getStoredBytes(placement, target));
+    }
+
     private boolean fitsCopy(Placement placement, NodeStatus target) {
+        return fitsCopy(placement, target, 0);
+    }
+
+    /** Unfinished copies count with their whole size, although a part may already be stored. */
+    private boolean fitsCopy(Placement placement, NodeStatus target, long reclaimableBytes) {
         Long copyBytes = copyBytesByGroup.get(placement.groupId());
         return copyBytes == null
                 || copyBytes + JOIN_MARGIN_BYTES + incomingBytes.getOrDefault(target.name(), 0L)
-                        <= LoadTable.computeUsableBytes(target);
+                        <= LoadTable.computeUsableBytes(target) + reclaimableBytes;
     }
 
     private boolean isLost(String nodeName) {

@@ -25,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.jspecify.annotations.Nullable;
@@ -175,9 +174,7 @@ record ZooKeeperMaintenance(
     /** Lists the chosen targets that lack the space for a group which is leaving {@code nodeName}. */
     private List<String> listFullTargets(String nodeName) {
         List<Placement> placements = caches.listPlacements().stream()
-                .filter(placement -> !placement.replicas().contains(nodeName)
-                        && placement.inSync().stream()
-                                .anyMatch(member -> member.name().equals(nodeName)))
+                .filter(placement -> !placement.replicas().contains(nodeName) && holdsCopy(nodeName, placement))
                 .toList();
         return caches.collectWaitingCopies(placements).stream()
                 .map(WaitingCopy::nodeName)
@@ -213,7 +210,8 @@ record ZooKeeperMaintenance(
                                 Set.of(),
                                 List.copyOf(idlePlacements.values()),
                                 caches.collectCopyBytes(placements),
-                                List.of())
+                                List.of(),
+                                Map.of())
                         .stream()
                         .allMatch(change -> change.replicas()
                                 .containsAll(requireNonNull(idlePlacements.get(change.groupId()))
@@ -316,11 +314,21 @@ record ZooKeeperMaintenance(
 
     private int countReplicas(String nodeName) {
         return (int) caches.listPlacements().stream()
-                .filter(placement -> Stream.concat(
-                                placement.replicas().stream(),
-                                placement.inSync().stream().map(NodeId::name))
-                        .anyMatch(nodeName::equals))
+                .filter(placement -> placement.replicas().contains(nodeName) || holdsCopy(nodeName, placement))
                 .count();
+    }
+
+    /** A replaced node leaves the in-sync set when it restarts, but retains its copy until all replicas are in sync. */
+    private boolean holdsCopy(String nodeName, Placement placement) {
+        List<String> inSyncNames = placement.inSync().stream().map(NodeId::name).toList();
+        if (inSyncNames.contains(nodeName)) {
+            return true;
+        }
+        if (inSyncNames.containsAll(placement.replicas())) {
+            return false;
+        }
+        Znodes.Liveness report = caches.liveNodes().getValues().get(nodeName);
+        return report != null && report.copyBytesByGroup().containsKey(placement.groupId());
     }
 
     private void checkQuorumSurvivesFailure(String memberName) {

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, removals, repairs and recoveries, as far as the configuration store decides them. */
 class MaintenanceTest {
@@ -487,6 +488,69 @@ class MaintenanceTest {
                 .until(() ->
                         node.getCaches().collectCopyBytes(node.listPlacements()).isEmpty());
         assertThat(maintenance.describeBlockedDrains()).isEmpty();
+    }
+
+    @Test
+    void countsPublishedCopyOfRestartedDrainingNode() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        ZooKeeperRegion primary = nodes.getFirst();
+        UUID groupId = startDrainOfOutOfSyncNode(primary);
+        Maintenance maintenance = createMaintenance(primary);
+
+        nodes.getLast().setReplicaSizes(0, Map.of(groupId, 1L << 39));
+        primary.setWaitingCopies(0, List.of(new WaitingCopy(groupId, "n4", 1L << 40)));
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(maintenance.describeBlockedDrains().get("n3"))
+                                .contains("wait for space on n4"));
+        assertThat(maintenance.setDraining("n3", true, true).replicaCount()).isOne();
+
+        storeInSyncSet(primary, List.of("n1", "n2", "n4"));
+
+        assertThat(maintenance.setDraining("n3", true, true).replicaCount()).isZero();
+        assertThat(maintenance.describeBlockedDrains()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a placement does not record a replaced node that has left the in-sync set",
+            withExceptions = AssertionError.class)
+    void countsUnpublishedCopyOfRestartedDrainingNode() throws InterruptedException {
+        ZooKeeperRegion primary = region.startPairedNodes(3).getFirst();
+        startDrainOfOutOfSyncNode(primary);
+
+        assertThat(createMaintenance(primary).setDraining("n3", true, true).replicaCount())
+                .isOne();
+    }
+
+    /** Drains n3 to n4, and removes n3 from the in-sync set as a restart does. Returns the group's ID. */
+    private UUID startDrainOfOutOfSyncNode(ZooKeeperRegion node) throws InterruptedException {
+        UUID groupId = createLedGroup(node).groupId();
+        region.startNode("n4");
+        createMaintenance(node).setDraining("n3", true, false);
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> !node.findPlacement(GROUP_NAME).replicas().contains("n3"));
+        storeInSyncSet(node, List.of("n1", "n2"));
+        return groupId;
+    }
+
+    private static void storeInSyncSet(Region node, List<String> inSyncNames) {
+        Placement placement = node.findPlacement(GROUP_NAME);
+        List<NodeId> members =
+                inSyncNames.stream().map(name -> new NodeId(name, 1)).toList();
+        storePlacement(
+                node,
+                new Placement(
+                        placement.groupId(),
+                        GROUP_NAME,
+                        placement.version(),
+                        placement.homeNode(),
+                        placement.replicas(),
+                        2,
+                        2,
+                        members.getFirst(),
+                        members));
     }
 
     @Test

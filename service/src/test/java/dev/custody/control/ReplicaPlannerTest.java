@@ -31,6 +31,7 @@ class ReplicaPlannerTest {
     private final Map<String, String> racksByNode = new TreeMap<>();
     private final Map<UUID, Long> copyBytesByGroup = new HashMap<>();
     private final List<WaitingCopy> waitingCopies = new ArrayList<>();
+    private final Map<String, Map<UUID, Long>> storedBytesByNode = new HashMap<>();
     private final Set<String> overdueNodes = new HashSet<>();
 
     @ParameterizedTest
@@ -352,6 +353,33 @@ class ReplicaPlannerTest {
         assertThat(placements.get("g0").replicas()).doesNotContain("n3");
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false, 200, n0", "true, false, 50, n3", "true, true, 200, n3", "false, false, 200, n3"})
+    void reusesCopyOfReturnedNode(boolean isLive, boolean isDraining, long storedMib, String expectedNode) {
+        startRepair(150, 150);
+        reportWaitingCopy("g0", "n3", 200);
+        putNode("n0", isLive, isDraining, 800 * MIB, 200 * MIB);
+        reportStoredCopy("g0", "n0", storedMib);
+
+        runUntilStable();
+
+        assertThat(placements.get("g0").replicas()).containsExactly("n1", "n2", expectedNode);
+    }
+
+    @Test
+    void doesNotAlternateBetweenStoredCopies() {
+        startRepair(150, 150);
+        reportWaitingCopy("g0", "n3", 200);
+        reportStoredCopy("g0", "n3", 200);
+        reportStoredCopy("g0", "n4", 200);
+
+        assertThat(planChanges()).isEmpty();
+    }
+
+    private void reportStoredCopy(String groupName, String nodeName, long storedMib) {
+        storedBytesByNode.put(nodeName, Map.of(placements.get(groupName).groupId(), storedMib * MIB));
+    }
+
     /** The group has lost n0, and n3 is not yet in sync. See {@link #createLargeGroups} for the arguments. */
     private void startRepair(long firstUsableMib, long secondUsableMib) {
         createLargeGroups(1, firstUsableMib, secondUsableMib);
@@ -418,7 +446,8 @@ class ReplicaPlannerTest {
                 overdueNodes,
                 List.copyOf(placements.values()),
                 copyBytesByGroup,
-                waitingCopies);
+                waitingCopies,
+                storedBytesByNode);
     }
 
     private void runUntilStable() {
