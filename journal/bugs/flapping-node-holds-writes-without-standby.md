@@ -5,5 +5,5 @@
 - **Cause.** `PeerSilence` restarts on each new primary. Without a report, any two heartbeats selected the 50 s timeout instead of 15 s, and no primary lasted 50 s.
 - **Fix.** The 50 s timeout also requires heartbeats from two reported replicas, or from a majority of the peer's nodes. Nothing changes for a standby of three nodes.
 - **Cost.** With half or more of a larger standby's nodes down, a slow change of its primary can end the bound after the shorter timeout.
-- **Still open, without a test.** The silence does not survive a change of primary. Writes stay held while primaries change more often than the timeout, which is still 50 s if a group has no quorum in a standby region with most nodes running.
-- **Test.** `PartialLinkFaultTest.acknowledgesWritesWithoutStandbyQuorumWhilePrimariesChange`.
+- **Still open.** The silence does not survive a change of primary. Writes stay held while primaries change more often than the timeout, which is still 50 s if a group has no quorum in a standby region with most nodes running.
+- **Test.** `PartialLinkFaultTest.acknowledgesWritesWithoutStandbyQuorumWhilePrimariesChange`. `acknowledgesWritesWhilePrimariesChangeAndMostStandbyNodesRun` is expected to fail.

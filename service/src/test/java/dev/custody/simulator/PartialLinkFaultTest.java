@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that leave a part of the link or of a region working. The group takes over automatically after 30 s. */
 final class PartialLinkFaultTest {
@@ -175,8 +176,18 @@ final class PartialLinkFaultTest {
     /** Two of the standby's five nodes send heartbeats, and it cannot commit. The sender's primary changes every 30 s. */
     @Test
     void acknowledgesWritesWithoutStandbyQuorumWhilePrimariesChange() {
+        checkWriteWhilePrimariesChange(List.of("south-stopped-1", "south-stopped-2"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "each new primary restarts the standby's timeout", withExceptions = AssertionError.class)
+    void acknowledgesWritesWhilePrimariesChangeAndMostStandbyNodesRun() {
+        checkWriteWhilePrimariesChange(List.of());
+    }
+
+    private void checkWriteWhilePrimariesChange(List<String> stoppedPeerNodeNames) {
         pair.enableAutomaticTakeover(Duration.ofHours(1));
-        pair.north.region().addStoppedPeerNodes(List.of("south-stopped-1", "south-stopped-2"));
+        pair.north.region().addStoppedPeerNodes(stoppedPeerNodeNames);
         pair.restartRegion(pair.north, _ -> {});
         pair.awaitMirrored();
         pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);

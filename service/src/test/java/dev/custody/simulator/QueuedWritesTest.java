@@ -15,7 +15,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The calls bypass the gateways' budgets, and stand for the writes of many gateways. */
 final class QueuedWritesTest {
@@ -38,19 +40,7 @@ final class QueuedWritesTest {
             }
             return message instanceof ReplicationMessage;
         });
-        byte[] data = new byte[WRITE_BYTES];
-        Arrays.fill(data, (byte) 1);
-
-        for (int sequence = 1; sequence <= WRITE_COUNT; sequence++) {
-            var _ = pair.listFollowers(pair.north)
-                    .getFirst()
-                    .getProcess()
-                    .client()
-                    .call(
-                            Names.deriveGroupId(GROUP_NAME),
-                            new GroupRequest.Write(disk.attachment(), SESSION_ID, sequence, 0, WRITE_BYTES, data),
-                            Duration.ofMinutes(1));
-        }
+        sendWrites(pair, disk, WRITE_COUNT);
         pair.scheduler.runFor(Duration.ofMillis(500));
 
         assertThat((long) unansweredCallIds.size() * WRITE_BYTES).isLessThanOrEqualTo(512 << 20);
@@ -93,6 +83,42 @@ final class QueuedWritesTest {
         assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().error() == null);
         var read = new GroupRequest.Read(disk.attachment(), 0, expectedData.length);
         assertThat(pair.north.awaitReply(GROUP_NAME, read).data()).isEqualTo(expectedData);
+    }
+
+    @Test
+    @ExpectedToFail(value = "every retry of a refused write carries its data", withExceptions = AssertionError.class)
+    void resendsNoDataWhileTheBudgetStaysFull() {
+        int writeCount = 200;
+        var pair = new PairFixture(1, WRITE_BYTES);
+        GroupReply.Attached disk = openWriter(pair);
+        var sentWriteCount = new AtomicInteger();
+        pair.north.region().getNetwork().setDropFilter(message -> {
+            if (message instanceof GroupMessage.Call call && call.request() instanceof GroupRequest.Write) {
+                sentWriteCount.incrementAndGet();
+            }
+            return message instanceof ReplicationMessage;
+        });
+
+        sendWrites(pair, disk, writeCount);
+        pair.scheduler.runFor(Duration.ofMillis(500));
+
+        assertThat(sentWriteCount).hasValue(writeCount);
+    }
+
+    private static void sendWrites(PairFixture pair, GroupReply.Attached disk, int writeCount) {
+        byte[] data = new byte[WRITE_BYTES];
+        Arrays.fill(data, (byte) 1);
+
+        for (int sequence = 1; sequence <= writeCount; sequence++) {
+            var _ = pair.listFollowers(pair.north)
+                    .getFirst()
+                    .getProcess()
+                    .client()
+                    .call(
+                            Names.deriveGroupId(GROUP_NAME),
+                            new GroupRequest.Write(disk.attachment(), SESSION_ID, sequence, 0, WRITE_BYTES, data),
+                            Duration.ofMinutes(1));
+        }
     }
 
     private static GroupReply.Attached openWriter(PairFixture pair) {
