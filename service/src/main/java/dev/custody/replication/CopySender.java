@@ -46,7 +46,7 @@ final class CopySender {
     }
 
     void recordProgress(CopyProgress progress) {
-        if (permit == null) {
+        if (permit == null && primary.canStartExport()) {
             permit = context.exportPermits().requestPermit(this::startExport);
         }
         boolean hasAdvanced =

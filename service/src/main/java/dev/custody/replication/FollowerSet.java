@@ -61,11 +61,14 @@ final class FollowerSet {
 
     /** Returns whether every in-sync member, this one included, is known to have a damaged or an empty copy. */
     boolean isEveryMemberDamaged() {
+        return primary.getCopy().isDamaged() && isEveryOtherMemberDamaged();
+    }
+
+    boolean isEveryOtherMemberDamaged() {
         List<NodeId> members = new ArrayList<>(listFollowers(follower -> follower.isDamaged() || follower.isEmpty()));
         members.add(context.localNode());
-        return primary.getCopy().isDamaged()
-                && Placements.listNames(members)
-                        .containsAll(Placements.listNames(replica.getPlacement().inSync()));
+        return Placements.listNames(members)
+                .containsAll(Placements.listNames(replica.getPlacement().inSync()));
     }
 
     /** Returns the highest index that is durable on every follower that commits wait for. */

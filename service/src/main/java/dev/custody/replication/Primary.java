@@ -216,6 +216,11 @@ final class Primary implements Role, ReplicatedLog {
         return confirmationRound;
     }
 
+    /** An image of a truncated base would count as intact, so it waits for the check while another member may be intact. */
+    boolean canStartExport() {
+        return !replica.getTailVerifier().isPending() || followers.isEveryOtherMemberDamaged();
+    }
+
     ReplicaExport startExport() {
         ReplicaExport export = copy.getStore().startExport();
         export.setLostAddresses(replica.getRepairer().getLostBlocks()::containsAddress);

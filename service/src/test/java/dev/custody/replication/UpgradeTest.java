@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All three replicas start with a base of release 0.2.0. */
@@ -40,6 +41,29 @@ class UpgradeTest extends GroupFixture {
                     .forEach(node -> node.findStateMachine(groupId).verifyBlocks());
             return region.isFullyReplicated(groupId) && !isCheckPending(nodeName);
         });
+        assertGroupConvergesWith(19);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n1, n2", "n1, n3", "n2, n1", "n2, n3", "n3, n1", "n3, n2"})
+    void rebuildsWipedReplicaFromIntactOne(String truncatedName, String wipedName) {
+        EarlierRelease.truncateBase(region.getNode(truncatedName).getVolume(), 8);
+        region.getNode(wipedName).replaceVolume(new InMemoryVolume());
+
+        startNodes("n1", "n2", "n3");
+        runForSeconds(60);
+
+        assertGroupConvergesWith(19);
+    }
+
+    @Test
+    void rebuildsTwoWipedReplicasFromUnverifiedCopy() {
+        List.of("n2", "n3").forEach(name -> region.getNode(name).replaceVolume(new InMemoryVolume()));
+        startNodes("n1", "n2", "n3");
+        runForSeconds(60);
+
+        recoverGroup(Set.of("n2", "n3"), true);
+
         assertGroupConvergesWith(19);
     }
 
