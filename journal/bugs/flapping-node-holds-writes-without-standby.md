@@ -6,4 +6,5 @@
 - **Fix.** The 50 s timeout also requires heartbeats from two reported replicas, or from a majority of the peer's nodes. Nothing changes for a standby of three nodes.
 - **Cost.** With half or more of a larger standby's nodes down, a slow change of its primary can end the bound after the shorter timeout.
 - **Still open.** The silence does not survive a change of primary. Writes stay held while primaries change more often than the timeout, which is still 50 s if a group has no quorum in a standby region with most nodes running.
+- **Rerun.** The tester's case still fails on real processes: two of the node's five groups stayed held. Their last report may list both running standby nodes, which selects the 50 s timeout.
 - **Test.** `PartialLinkFaultTest.acknowledgesWritesWithoutStandbyQuorumWhilePrimariesChange`. `acknowledgesWritesWhilePrimariesChangeAndMostStandbyNodesRun` is expected to fail.
