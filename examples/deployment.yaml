@@ -1,6 +1,6 @@
-# The input of `custody deployment generate`; see docs/deployment.md.
+# The input of `custody deployment generate`; see docs/operating/deployment.md.
 
-# Any keys of the node configuration (docs/configuration.md), for all nodes. A node can have its own `settings` too.
+# Any keys of the node configuration (docs/reference/configuration.md), for all nodes. A node can have its own `settings` too.
 settings:
   link_rate: 10gbit
 

@@ -1,4 +1,4 @@
-# One node's configuration; docs/configuration.md lists every key. Relative paths start at this file's directory.
+# One node's configuration; docs/reference/configuration.md lists every key. Relative paths start at this file's directory.
 # `custody deployment generate` writes such a file for each node.
 name: north-1
 region: north

@@ -46,7 +46,7 @@ The replicas, which receive every byte and send two thirds, are the nearer limit
 
 ## A slow replica
 
-No routing helps, because each replica receives everything. It must [leave the in-sync set](../docs/replication.md#a-slow-replica), which costs a copy
+No routing helps, because each replica receives everything. It must [leave the in-sync set](../docs/internals/replication.md#a-slow-replica), which costs a copy
 meanwhile, so only a resync does that.
 
 | Set B, one run each; 25% + 5 s allows 23.8 s | Seconds |

@@ -7,7 +7,7 @@ its egress was flat at 115 to 125 MB/s, which held one transfer to 49 MB/s. Both
 
 ## Options
 
-The log now carries a reference, and the blocks travel on bulk stripes ([the design](../docs/replication.md#bulk-entries)).
+The log now carries a reference, and the blocks travel on bulk stripes ([the design](../docs/internals/replication.md#bulk-entries)).
 All figures are measured, with TLS, 10 Gb/s and 80 ms. **Each is a single run**, so only large differences mean anything.
 
 | Delivery | Commit | 3+3 four-core machines, 2 GB, s | One machine, tmpfs, 3 GB: s, standby's CPU-s, load average at the start |

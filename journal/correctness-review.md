@@ -101,7 +101,7 @@ which has no check of the doubling; `AutomaticTakeoverTest` catches it.
 
 ### Promise check
 
-Each seed was new and ran once, on an 8-core machine. None violated a promise of docs/guarantees.md.
+Each seed was new and ran once, on an 8-core machine. None violated a promise of docs/concepts/guarantees.md.
 
 | Code | Seed | Options of `check run` | Acknowledged writes | Backups |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # Figures of release 0.1.0
 
 This is the performance page of that release, with its earlier builds and the `baseline` tag. "Current" means 0.1.0 here.
-[Performance](../docs/performance.md) has the present figures.
+[Performance](../docs/reference/performance.md) has the present figures.
 
 Unless a section names other hardware, all nodes, the link emulator and the load ran on one otherwise idle 32-vCPU AMD EPYC virtual
 machine with 125 GiB and one virtual disk. Such machines differ in speed, so compare only figures from one table. A cell lists one
@@ -11,7 +11,7 @@ The peers' resync, most link rates, the faults and the copies predate the last c
 
 ## Resync storms
 
-[The storm benchmark](../docs/storm-benchmark.md) defines the scenario and each figure.
+[The storm benchmark](../docs/internals/storm-benchmark.md) defines the scenario and each figure.
 
 ### The full scenario
 
@@ -136,7 +136,7 @@ The baseline's other nine runs failed or hung, at least four of them because one
 - **The job's estimate misses its target of 20%** in 9 of these 18 runs. Its worst error was 4 to 73% without a kill, 8 to 19% after
   one on the surviving side, and 36 to 65% after one on the losing side.
 - **The last groups are slower than the link** once the volume is nearly full, most visibly for database pages, whose compressed bytes need
-  19.3 s. The likely cause is that a store [slows its writers](../docs/storage.md#pacing) as space runs out. With 1 GB diverged and little other
+  19.3 s. The likely cause is that a store [slows its writers](../docs/internals/storage.md#pacing) as space runs out. With 1 GB diverged and little other
   data, two such storms took 10.8 and 10.4 s, where the link needs 9.7.
 
 The last fence is timed at the NBD clients, while the losing sides write and the deltas flow:
@@ -210,14 +210,14 @@ To keep the link the only limit, each node must sustain:
 
 ## Real machines
 
-Each node had its own virtual machine, installed as in [Deployment](../docs/deployment.md) with TLS on every port: 4 AMD EPYC vCPUs,
+Each node had its own virtual machine, installed as in [Deployment](../docs/operating/deployment.md) with TLS on every port: 4 AMD EPYC vCPUs,
 16 GiB and a virtual ext4 disk that wrote about 220 MB/s to new blocks. The link had a round trip of 80 ms and a cap of 10 Gb/s.
 All traffic went through tunnels with an MTU of 60,000 bytes, which took one or more of each machine's cores. At any time
 a few machines lost up to half of their CPU time to their hosts. Speeds vary between runs and between machines.
 
 ### Storms on 64 + 64 nodes
 
-Each column is one run [on a deployment](../docs/storm-benchmark.md#on-a-deployment) from 32 load hosts, and was verified without a mismatch.
+Each column is one run [on a deployment](../docs/internals/storm-benchmark.md#on-a-deployment) from 32 load hosts, and was verified without a mismatch.
 The data is incompressible. The default `--skew 2`, whose largest group would take far longer on these machines, was not run.
 
 ```sh
@@ -247,7 +247,7 @@ In the second storm south's clocks were one hour ahead, and the link lost 0.1% o
 
 | Second storm | Measured |
 |---|---|
-| History checker, on 4 further groups: 98,867 writes, 1.6 million reads, 98 backups | No violation; it skips [two promises](../docs/testing.md#the-history-checker) here |
+| History checker, on 4 further groups: 98,867 writes, 1.6 million reads, 98 backups | No violation; it skips [two promises](../docs/internals/testing.md#the-history-checker) here |
 | Longest write stall, if the server's gateway was not destroyed | 16.6 s in one group, and at most 5.5 s in the others |
 | The same, if it was | 20.5 s, of which 20 s is the client's timeout |
 | From the destruction until its 190 replicas were rebuilt, with `repair_delay: 30s` | 46 s in north, 49 s in south |
@@ -304,7 +304,7 @@ columns were measured with storage format 2.
 | Peak resident memory of a node, MiB | 2,048 | 886; 914; 920 | 5,185; 5,537; 5,329 | 4.1 |
 
 - **`group list` misses its target** in two of three runs. The API answers in 0.2 s; the rest is the command's own process,
-  mostly its [start-up](../docs/cli.md#start-up-time). The 4,000-group runs had the slowest of the machines; on a faster one, 14 listings took 0.69 to 0.84 s.
+  mostly its [start-up](../docs/reference/cli.md#start-up-time). The 4,000-group runs had the slowest of the machines; on a faster one, 14 listings took 0.69 to 0.84 s.
 - **Idle CPU misses it for 6 nodes** of 18 in the second idle minute, and the median node used 4.6%. Most of it is heartbeats and timers.
   On the faster machine, 12 nodes used 2.8 to 3.8% in the third minute.
 - **Creation and stand-down are bound by CPU.**
@@ -459,9 +459,9 @@ figures are the slowest write of each run, in seconds.
 
 ## NBD
 
-Measured with the [write benchmark](../docs/write-benchmark.md), on three durable replicas that share one disk. Reads come from the page cache.
+Measured with the [write benchmark](../docs/internals/write-benchmark.md), on three durable replicas that share one disk. Reads come from the page cache.
 A ratio is that of the medians. No run had a client error, wrong data, or a failover without a fault. The first three tables had 49 GB
-free, so that a store had to [give space back](../docs/storage.md#pacing) once the cluster used about 38 GB.
+free, so that a store had to [give space back](../docs/internals/storage.md#pacing) once the cluster used about 38 GB.
 
 ### Beside the peers
 
@@ -584,7 +584,7 @@ The first run is of an earlier build, on another machine.
 
 ## The link emulator
 
-Each row is one run of 3 s through the [emulator](../docs/local-cluster.md#the-link-emulator) with an 80 ms round trip, while the
+Each row is one run of 3 s through the [emulator](../docs/operating/local-cluster.md#the-link-emulator) with an 80 ms round trip, while the
 machine was shared.
 
 | `--link-rate` | Bulk connections | Delivered | Round trip of a 50-byte message, median / maximum |

@@ -1,6 +1,6 @@
 # How the figures of 0.2.0 were taken
 
-[Performance](../docs/performance.md) has the figures and commands. Each set of rows ran on a new 32-vCPU machine. Time was short, so some
+[Performance](../docs/reference/performance.md) has the figures and commands. Each set of rows ran on a new 32-vCPU machine. Time was short, so some
 rows overlapped; a shared machine can only have lengthened their times.
 
 | Rows | Build | What shared the machine |
@@ -37,7 +37,7 @@ The column "0.2.0" below is a build before peer branches and native chunk buffer
 
 ### Resync storms
 
-[The storm benchmark](../docs/storm-benchmark.md) defines the scenario and each figure. Of 4,000 groups with 30,000 thin disks (2 PB) on 3+3 nodes,
+[The storm benchmark](../docs/internals/storm-benchmark.md) defines the scenario and each figure. Of 4,000 groups with 30,000 thin disks (2 PB) on 3+3 nodes,
 600 are split for 70 s or more while the servers keep writing. The data is incompressible, and each run verified 64,500 disks.
 
 ```sh
@@ -101,7 +101,7 @@ three on the losing side and one on the other, and Custody three. The CPU time o
 ### Real machines
 
 The link had 10 Gb/s and 80 ms. All traffic went through tunnels on the machines' own cores, which limited one pair of machines to
-between 20 and 180 MB/s. The data is incompressible, and every storm ran [on the deployment](../docs/storm-benchmark.md#on-a-deployment) and was verified.
+between 20 and 180 MB/s. The data is incompressible, and every storm ran [on the deployment](../docs/internals/storm-benchmark.md#on-a-deployment) and was verified.
 
 ```sh
 OPTIONS="--mirrored-bytes 0B --link-rate 10gbit --rtt 80ms --config client.yaml ..."
@@ -117,7 +117,7 @@ custody bench storm --groups 1 --survivor-bytes 2GB --loser-bytes 100MB $OPTIONS
 | The same, with a follower of the largest group destroyed after 14 s | 24.0 | 86.4 | | 69.9 (2.9) |
 | One group of 2 GB | 1.6 | 19.0 | **55.4** (35) | **46.7** (29), **30.2** (19) |
 
-**These machines' networks, not the link, bound the last group.** The busiest replica stores 8.1 GB, and [the probe](../docs/storm-benchmark.md#the-node-bound)
+**These machines' networks, not the link, bound the last group.** The busiest replica stores 8.1 GB, and [the probe](../docs/internals/storm-benchmark.md#the-node-bound)
 reached 128 MB/s there, for a node bound of 63 s. That is lenient, since the node received up to 200 MB/s from several sources.
 One group gets 35 to 53% of the probe's 124 MB/s. The probe's source sends to all three replicas; through one, as Custody sends, it gets 58 to 76.
 

@@ -7,7 +7,7 @@ but runs neither ZooKeeper nor a file system.
 
 ## Method
 
-Seven virtual machines of 2 cores: 3 + 3 nodes started by hand as docs/configuration.md describes, with data on 8 GiB of
+Seven virtual machines of 2 cores: 3 + 3 nodes started by hand as docs/reference/configuration.md describes, with data on 8 GiB of
 ext4, a 40 ms round trip between the regions, and one client. A power loss kills the processes without closing their
 connections, and drops unsynced file data. It does not tear a 4 KiB block or undo a rename that precedes any sync, so
 missing directory syncs are covered only by the simulator. Traffic went through tunnels, which makes the times pessimistic.

@@ -9,7 +9,7 @@ extended it.
 
 ## The promises
 
-The requirements have four, which [Guarantees](../docs/guarantees.md) divides as follows.
+The requirements have four, which [Guarantees](../docs/concepts/guarantees.md) divides as follows.
 
 | Requirement | Checked as | Left to other tests |
 |---|---|---|
@@ -73,7 +73,7 @@ Each ran once, on 32 shared cores, and none violated a promise. The first three 
 
 After the last changes to the service for 0.2.0, a reviewer who had written neither it nor the checker repeated the check with new
 seeds. Each ran once, on 32 shared cores whose load average reached 195. None violated a promise, and seeds 9312 and 9315 skipped
-none of the 23. The checker and [Guarantees](../docs/guarantees.md) list the same 23, and the gaps above remain.
+none of the 23. The checker and [Guarantees](../docs/concepts/guarantees.md) list the same 23, and the gaps above remain.
 
 | Seed | Options | Seconds | Acknowledged writes | Abandoned writes: held, delayed | Answers with an ID conflict |
 |---|---|---|---|---|---|
@@ -102,7 +102,7 @@ session. No run paused, isolated, wiped or rolled back a node during a delta of 
 ## Peer branches, second copies and the bulk path
 
 A reviewer who had written neither the service nor the checker listed the new promises. The checker names 26, as
-[Guarantees](../docs/guarantees.md) does. A history does not say which code ran, so three runs (marked *) also counted method calls with
+[Guarantees](../docs/concepts/guarantees.md) does. A history does not say which code ran, so three runs (marked *) also counted method calls with
 the JDK's `jdk.MethodTiming` event. The counts are lower bounds, because a killed node reports none.
 
 | Promise | Checked as | Reached | Not checked here |

@@ -76,7 +76,7 @@ rounds overlapped. The rounds were repeated from a common start time.
 
 ## The bulk path of 0.2.0, on 3 + 3 and 32 + 32 machines
 
-docs/performance.md has the commands. The plan was three alternating runs of each build. A storm took 6 to 8 minutes with its
+docs/reference/performance.md has the commands. The plan was three alternating runs of each build. A storm took 6 to 8 minutes with its
 load and verification, so each build got one without faults. The same machines' probe rate varied by a factor of 2 within the hour.
 
 ### The limit is a node's network

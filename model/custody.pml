@@ -1,5 +1,5 @@
 /*
- * One group in two regions: custody, mirroring and peer branches, as described in docs/custody.md.
+ * One group in two regions: custody, mirroring and peer branches, as described in docs/concepts/custody.md.
  * model/check runs it, and README.md in this directory lists its abstractions.
  *
  * Each rule is a RULE(name) term. -DREMOVED_RULE=name turns that one off, which must produce a counterexample.

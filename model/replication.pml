@@ -1,5 +1,5 @@
 /*
- * One group on three nodes: the protocol of docs/replication.md, with custody records as log entries.
+ * One group on three nodes: the protocol of docs/internals/replication.md, with custody records as log entries.
  * model/check runs it, and README.md in this directory lists its abstractions.
  *
  * Each rule is a RULE(name) term. -DREMOVED_RULE=name turns that one off, which must produce a counterexample.

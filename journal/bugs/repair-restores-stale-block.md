@@ -10,7 +10,7 @@ block gave `EIO` although two replicas were intact, and one flipped bit stopped 
 applied index. It named its blocks by a layer ID, and was dropped when that layer was merged away.
 
 **Fix.** Damage carries its file positions. `DiskBlockRepair` finds a current layer that reads them, and tracks writes to it. A reply
-counts only from an applied entry of the local log at which the address had the local version (docs/replication.md).
+counts only from an applied entry of the local log at which the address had the local version (docs/internals/replication.md).
 
 The same mistake was in four more places, found by reading:
 

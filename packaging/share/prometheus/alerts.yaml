@@ -1,4 +1,4 @@
-# Alert rules for the metrics of both regions' nodes. docs/monitoring.md says what to do about each.
+# Alert rules for the metrics of both regions' nodes. docs/operating/monitoring.md says what to do about each.
 groups:
   - name: custody
     rules:

@@ -1,4 +1,4 @@
-# A Prometheus configuration for both regions. Relative paths start at this file's directory; docs/deployment.md says
+# A Prometheus configuration for both regions. Relative paths start at this file's directory; docs/operating/deployment.md says
 # which files to copy there.
 rule_files: [alerts.yaml]
 scrape_configs:

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a placement that protects copies which a recovery may have passed over. See docs/replication.md.
+ * The part of a placement that protects copies which a recovery may have passed over. See docs/internals/replication.md.
  *
  * @param generation the number of the latest {@code region recover} that the placement accounts for
  * @param phase what the next log comparison must do

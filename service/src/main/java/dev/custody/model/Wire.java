@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 
 /**
  * The Protocol Buffers number, in messages between nodes, of a record component, an enum constant, or a record among
- * those of its sealed interface. A released number is never changed or reused (docs/formats.md).
+ * those of its sealed interface. A released number is never changed or reused (docs/internals/formats.md).
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.TYPE, ElementType.FIELD})

@@ -17,7 +17,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's configuration file, whose keys are these components in snake_case. docs/configuration.md describes them.
+ * A node's configuration file, whose keys are these components in snake_case. docs/reference/configuration.md describes them.
  *
  * @param rack the failure domain; a group's replicas are placed in different ones
  * @param tlsDirectory null turns TLS off, which is allowed only on loopback

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs this node's replicas of one shard's groups, with one timer and one heartbeat per node pair for all of them. The
- * protocol is described in docs/replication.md.
+ * protocol is described in docs/internals/replication.md.
  */
 public final class ReplicaManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 
 /**
- * The operator's directory with a deployment's CA and all that it has issued; docs/security.md shows the layout. The
+ * The operator's directory with a deployment's CA and all that it has issued; docs/operating/security.md shows the layout. The
  * methods that change it return the paths to distribute. Each file is replaced atomically.
  */
 public record CredentialDirectory(Path path) {

@@ -3,7 +3,7 @@ package dev.custody.transport;
 import io.netty.handler.codec.DecoderException;
 import java.nio.ByteBuffer;
 
-/** The versions that start a handshake, in a layout that no release changes. docs/formats.md says when each rises. */
+/** The versions that start a handshake, in a layout that no release changes. docs/internals/formats.md says when each rises. */
 final class ProtocolVersion {
     static final int CURRENT = 4;
     static final int OLDEST_COMPATIBLE = 4;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The rows and columns of docs/feature-pairs.md. A step never waits for a job, so the next feature overlaps it. */
+/** The rows and columns of docs/internals/feature-pairs.md. A step never waits for a job, so the next feature overlaps it. */
 enum Feature {
     TAKEOVER(Kind.OPERATION, FeaturePairRun::splitGroup),
     RELEASE(Kind.OPERATION, run -> run.submitJob(JobAction.RELEASE)),

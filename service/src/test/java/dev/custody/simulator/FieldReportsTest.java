@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** The parts of reports 5, 14 and 15 of docs/field-reports.md that need a simulated clock or disk. */
+/** The parts of reports 5, 14 and 15 of docs/internals/field-reports.md that need a simulated clock or disk. */
 final class FieldReportsTest {
     private static final int DISK_BYTES = 1 << 20;
 

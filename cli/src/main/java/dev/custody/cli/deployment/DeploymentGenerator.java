@@ -25,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Turns a {@link DeploymentFile} into the directory that docs/deployment.md describes. It contacts no node. */
+/** Turns a {@link DeploymentFile} into the directory that docs/operating/deployment.md describes. It contacts no node. */
 public final class DeploymentGenerator {
     private static final String OPERATOR_NAME = "admin";
     private static final String VIEWER_NAME = "monitoring";

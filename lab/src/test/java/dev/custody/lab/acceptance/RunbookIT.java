@@ -22,9 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the shell blocks of docs/runbook.md as they are written, with the packaged command. */
+/** Runs the shell blocks of docs/operating/runbook.md as they are written, with the packaged command. */
 class RunbookIT {
-    private static final Path RUNBOOK = Path.of("../docs/runbook.md");
+    private static final Path RUNBOOK = Path.of("../docs/operating/runbook.md");
     private static final Pattern SHELL_BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
     private static final Pattern EXAMPLE_BACKUP_ID = Pattern.compile("BACKUP=(\\w+)\\.\\S+");
     private static final String FIRST_LISTED_BACKUP_ID = "BACKUP=\\$(custody backup list $1 | sed -n '2s/ .*//p')";

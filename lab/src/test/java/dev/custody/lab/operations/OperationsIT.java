@@ -74,7 +74,7 @@ class OperationsIT {
 
         assertThat(findMetricNames(metricsFile))
                 .containsAll(findMetricNames(Path.of("../packaging/share/prometheus/alerts.yaml")))
-                .isEqualTo(findMetricNames(Path.of("../docs/monitoring.md")));
+                .isEqualTo(findMetricNames(Path.of("../docs/operating/monitoring.md")));
         CommandOutput.runProgram(directory, "sh", "-c", "promtool check metrics < metrics.txt")
                 .assertSuccess();
         waitForMetric(NORTH, "custody_sending_groups", "\"protected\"", GROUP_COUNT);

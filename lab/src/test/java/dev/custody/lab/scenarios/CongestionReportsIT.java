@@ -24,7 +24,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reports 9, 10 and 12 of docs/field-reports.md: a resync on a link that is too slow. */
+/** Reports 9, 10 and 12 of docs/internals/field-reports.md: a resync on a link that is too slow. */
 class CongestionReportsIT {
     private static final String GROUP_NAME = "orders";
     private static final List<String> GROUP_NAMES = List.of(GROUP_NAME);

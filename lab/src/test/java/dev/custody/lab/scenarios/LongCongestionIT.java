@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The memory bound of report 9 in docs/field-reports.md. Whatever the duration, the backlog grows to twice the heap. */
+/** The memory bound of report 9 in docs/internals/field-reports.md. Whatever the duration, the backlog grows to twice the heap. */
 @EnabledIfSystemProperty(named = "scenarios.congestion.seconds", matches = "[0-9]+")
 class LongCongestionIT {
     private static final List<String> GROUP_NAMES = List.of("orders");

@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Report 15 of docs/field-reports.md. */
+/** Report 15 of docs/internals/field-reports.md. */
 class ResizeReportIT {
     private static final String GROUP_NAME = "orders";
     private static final List<String> GROUP_NAMES = List.of(GROUP_NAME);

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reports 6, 7, 8, 11 and 14 of docs/field-reports.md. */
+/** Reports 6, 7, 8, 11 and 14 of docs/internals/field-reports.md. */
 class ResyncReportsIT {
     private static final String GROUP_NAME = "orders";
     private static final List<String> GROUP_NAMES = List.of(GROUP_NAME);

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reports 1 to 5 of docs/field-reports.md. */
+/** Reports 1 to 5 of docs/internals/field-reports.md. */
 class SplitBrainReportsIT {
     private static final String GROUP_NAME = "orders";
     private static final List<String> GROUP_NAMES = List.of(GROUP_NAME);

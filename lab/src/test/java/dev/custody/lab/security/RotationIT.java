@@ -82,7 +82,7 @@ class RotationIT {
         return null;
     }
 
-    /** Follows docs/security.md. The nodes read the credential directory itself, so nothing has to be copied. */
+    /** Follows docs/operating/security.md. The nodes read the credential directory itself, so nothing has to be copied. */
     private void rotateAuthority(Step addAuthority) throws Exception {
         Path oldClient = issueProbeCertificate("old");
 

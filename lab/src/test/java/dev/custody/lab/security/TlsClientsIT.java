@@ -75,7 +75,7 @@ class TlsClientsIT {
         CLUSTER.runProgram("qemu-img", "convert", "-O", "qcow2", "log.raw", "db.qcow2")
                 .assertSuccess();
         Matcher example = Pattern.compile("(?s)## Importing an image.*?```sh\nhost=[^\n]*(.*?)```")
-                .matcher(Files.readString(Path.of("../docs/nbd.md")));
+                .matcher(Files.readString(Path.of("../docs/reference/nbd.md")));
         assertThat(example.find()).isTrue();
 
         CLUSTER.runProgram(

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
-/** The node's meter registry; docs/monitoring.md lists its content. Not thread-safe. */
+/** The node's meter registry; docs/operating/monitoring.md lists its content. Not thread-safe. */
 final class NodeMetrics {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final RestrictedGroupGauge restrictedGroups;

@@ -2,7 +2,7 @@ package dev.custody.runtime.flow;
 
 import java.util.List;
 
-/** Why a client's write or a chunk is waiting. docs/architecture.md lists the mechanism behind each reason. */
+/** Why a client's write or a chunk is waiting. docs/internals/architecture.md lists the mechanism behind each reason. */
 public enum WaitReason {
     RPO_PACING,
     CLONE_GAP,

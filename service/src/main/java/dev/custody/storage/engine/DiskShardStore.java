@@ -30,7 +30,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 
-/** A shard's replicas in the files of one {@link Volume}. docs/storage.md describes the design and the formats. */
+/** A shard's replicas in the files of one {@link Volume}. docs/internals/storage.md describes the design and the formats. */
 public final class DiskShardStore implements ShardStore {
     private final StorageContext context;
     private final Map<UUID, DiskGroupStore> groups = new TreeMap<>();

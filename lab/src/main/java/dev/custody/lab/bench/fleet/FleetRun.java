@@ -48,7 +48,7 @@ final class FleetRun {
     /** The slowest write through another node, from SIGTERM to the exit and from then until the node is in sync. */
     record PlannedRestart(double stopStallSeconds, double startStallSeconds) {}
 
-    /** See docs/fleet-benchmarks.md for the meaning of each figure. */
+    /** See docs/internals/fleet-benchmarks.md for the meaning of each figure. */
     record Result(
             int groupCount,
             int diskCount,

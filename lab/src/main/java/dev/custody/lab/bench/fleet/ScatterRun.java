@@ -27,7 +27,7 @@ final class ScatterRun {
 
     private static final List<String> GROUP_NAMES = List.of(WARM_UP_GROUP, EMPTY_GROUP, ScatteredDisk.GROUP_NAME);
 
-    /** See docs/fleet-benchmarks.md for the meaning of each figure. */
+    /** See docs/internals/fleet-benchmarks.md for the meaning of each figure. */
     record Result(
             int blockCount,
             double writeSeconds,

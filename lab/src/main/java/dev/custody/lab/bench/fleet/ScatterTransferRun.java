@@ -23,7 +23,7 @@ final class ScatterTransferRun {
     /** A sample is a changed block and the unchanged one after it. Both hold ones before the split. */
     private static final int SAMPLE_BYTES = 2 * BLOCK_BYTES;
 
-    /** See docs/fleet-benchmarks.md for the meaning of each figure. */
+    /** See docs/internals/fleet-benchmarks.md for the meaning of each figure. */
     record Result(
             int blockCount,
             double writeSeconds,

@@ -9,7 +9,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of {@code custody bench overload}, and its JSON document. docs/fleet-benchmarks.md defines the figures.
+ * The result of {@code custody bench overload}, and its JSON document. docs/internals/fleet-benchmarks.md defines the figures.
  *
  * @param resyncSeconds null except in the resync scenario
  * @param lightLatencySeconds like {@code controlLatencySeconds}, null if no light write fell into the period

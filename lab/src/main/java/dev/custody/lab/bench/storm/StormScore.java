@@ -19,7 +19,7 @@ import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The figures of a verified run; docs/storm-benchmark.md defines each. Times count from the resync command. A component is
+ * The figures of a verified run; docs/internals/storm-benchmark.md defines each. Times count from the resync command. A component is
  * null if the run did not measure it.
  */
 record StormScore(

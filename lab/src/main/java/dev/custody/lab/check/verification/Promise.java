@@ -1,6 +1,6 @@
 package dev.custody.lab.check.verification;
 
-/** What a history is checked against. docs/guarantees.md defines each. */
+/** What a history is checked against. docs/concepts/guarantees.md defines each. */
 public enum Promise {
     NO_LOST_WRITE,
     EXACT_BACKUP,
