@@ -77,9 +77,11 @@ class ReleasedDataIT {
         assertBackup(NORTH, "staged", "staged-resync");
         assertBackup(NORTH, "split", "last-resync");
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
+        boolean recordsWriters = !List.of("0.1.0.tar.xz", "0.2.0.tar.xz")
+                .contains(archive.getFileName().toString());
         assertThat(cluster.runCustody("failover", "split", "--to", NORTH, "--yes")
                         .stdout())
-                .contains("clients_attached", "before the upgrade");
+                .contains("clients_attached", recordsWriters ? "127.0.0.1" : "before the upgrade");
         cluster.runCustody("failover", "resolved", "copying", "split", "staged", "--to", NORTH, "--yes", "--force")
                 .assertSuccess();
         for (String group : List.of("resolved", "copying", "split", "staged")) {
