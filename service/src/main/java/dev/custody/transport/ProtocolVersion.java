@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 
 /** The versions that start a handshake, in a layout that no release changes. docs/internals/formats.md says when each rises. */
 final class ProtocolVersion {
-    static final int CURRENT = 4;
-    static final int OLDEST_COMPATIBLE = 4;
+    static final int CURRENT = 5;
+    static final int OLDEST_COMPATIBLE = 5;
     static final int ENCODED_BYTES = 2 * Integer.BYTES;
 
     static final class IncompatibleException extends DecoderException {

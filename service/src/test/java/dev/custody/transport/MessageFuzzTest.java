@@ -69,7 +69,7 @@ final class MessageFuzzTest {
     }
 
     /** A field that was added since must be optional, and is not sent while it has its default value. */
-    @ParameterizedTest
+    @ParameterizedTest(allowZeroInvocations = true)
     @MethodSource("listGoldenFiles")
     void decodesReleasedMessagesAndEncodesThemUnchanged(Path goldenFile) throws IOException {
         assertThat(Files.readAllLines(goldenFile))

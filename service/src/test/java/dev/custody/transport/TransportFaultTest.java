@@ -66,8 +66,8 @@ final class TransportFaultTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         # peerVersion | peerOldestCompatible | expectedMessage
-        3 | 3 | it has protocol version 3, and this node has version 4; upgrade that node to version 4
-        6 | 5 | it has protocol version 6, and this node has version 4; upgrade this node to version 5
+        4 | 4 | it has protocol version 4, and this node has version 5; upgrade that node to version 5
+        7 | 6 | it has protocol version 7, and this node has version 5; upgrade this node to version 6
         """)
     void refusesIncompatibleProtocolVersion(int peerVersion, int peerOldestCompatible, String expectedMessage)
             throws IOException {
