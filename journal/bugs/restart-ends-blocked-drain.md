@@ -6,13 +6,17 @@
 although only two copies were in sync and the third was still on the draining node.
 
 **Cause.** The drain counted the placements that name the node. The controller had removed it from `replicas`, and the restart removed it from the in-sync set.
+A pause or a full volume removes it in the same way.
 
-**Partial fix.** The drain and `blocked_drains` also count a copy whose size the node publishes, until all replicas of that group are in sync.
+**First fix, which failed.** The drain also counted a copy whose size the node published. But a node published no size while it was down, for up to 10 s after its
+start, or for a copy under 1% of its capacity. At 94 TB a node, that is the usual group.
 
-**Cost.** A drain also waits for the repair of a group that had left the node earlier, while the node still stores its copy.
+**Fix.** `Placement.formerReplicas` names each replaced node until all replicas are in sync. The record's constructor clears the list, so the znode update that
+admits the last successor also releases the former nodes, which is the condition under which they delete their copies. `node list` counts the same holders:
+it used to show 0 replicas for a node whose copies had only begun to move.
 
-**Open.** A node publishes no size while it is down, for up to 10 s after its start, or for a copy under 1% of its capacity. The drain still returns early in
-those cases, so a `node drain` that is polling during the restart does. A complete fix records the replaced node in the placement until its successor is in
-sync. That changes a stored format, and there was no time to attempt it.
+**Rejected.** Releasing each former node when its own successor is in sync. With a second replica missing, the drain would again end at two copies.
 
-**Tests.** `MaintenanceTest.countsPublishedCopyOfRestartedDrainingNode`. `countsUnpublishedCopyOfRestartedDrainingNode` is expected to fail.
+**Cost.** A drain also waits for the repair of another replica of a group that is leaving the node.
+
+**Test.** `MaintenanceTest.countsCopyOfDrainingNodeThatLeftInSyncSetOrStopped`.

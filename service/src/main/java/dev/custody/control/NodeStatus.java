@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param draining whether an operator has ordered its replicas to be moved to other nodes
  * @param capacityBytes the size of the file system that holds its data directory
  * @param availableBytes the free space there, as last reported
+ * @param replicaCount the groups that it stores or is to receive
  * @param driverNames null if the node last ran a release that did not publish them
  */
 public record NodeStatus(

@@ -135,7 +135,7 @@ record RegionCaches(
         Map<String, Integer> replicaCounts = new HashMap<>();
         Map<String, Integer> primaryCounts = new HashMap<>();
         for (Placement placement : placements.getValues().values()) {
-            placement.replicas().forEach(name -> replicaCounts.merge(name, 1, Integer::sum));
+            placement.listHolders().forEach(name -> replicaCounts.merge(name, 1, Integer::sum));
             if (placement.primary() != null) {
                 primaryCounts.merge(placement.primary().name(), 1, Integer::sum);
             }

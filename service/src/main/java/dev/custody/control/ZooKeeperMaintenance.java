@@ -174,7 +174,8 @@ record ZooKeeperMaintenance(
     /** Lists the chosen targets that lack the space for a group which is leaving {@code nodeName}. */
     private List<String> listFullTargets(String nodeName) {
         List<Placement> placements = caches.listPlacements().stream()
-                .filter(placement -> !placement.replicas().contains(nodeName) && holdsCopy(nodeName, placement))
+                .filter(placement -> !placement.replicas().contains(nodeName)
+                        && placement.listHolders().contains(nodeName))
                 .toList();
         return caches.collectWaitingCopies(placements).stream()
                 .map(WaitingCopy::nodeName)
@@ -314,21 +315,8 @@ record ZooKeeperMaintenance(
 
     private int countReplicas(String nodeName) {
         return (int) caches.listPlacements().stream()
-                .filter(placement -> placement.replicas().contains(nodeName) || holdsCopy(nodeName, placement))
+                .filter(placement -> placement.listHolders().contains(nodeName))
                 .count();
-    }
-
-    /** A replaced node leaves the in-sync set when it restarts, but retains its copy until all replicas are in sync. */
-    private boolean holdsCopy(String nodeName, Placement placement) {
-        List<String> inSyncNames = placement.inSync().stream().map(NodeId::name).toList();
-        if (inSyncNames.contains(nodeName)) {
-            return true;
-        }
-        if (inSyncNames.containsAll(placement.replicas())) {
-            return false;
-        }
-        Znodes.Liveness report = caches.liveNodes().getValues().get(nodeName);
-        return report != null && report.copyBytesByGroup().containsKey(placement.groupId());
     }
 
     private void checkQuorumSurvivesFailure(String memberName) {

@@ -264,8 +264,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     public RegionIdentity getIdentity() {
         Set<String> holderNames = new HashSet<>();
         for (Placement placement : caches.placements().getValues().values()) {
-            holderNames.addAll(placement.replicas());
-            placement.inSync().forEach(member -> holderNames.add(member.name()));
+            holderNames.addAll(placement.listHolders());
         }
         Map<String, String> linkAddresses = new TreeMap<>();
         // A node that was restarted as a gateway mirrors its groups until they have moved.

@@ -3,6 +3,7 @@ package dev.custody.model;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param failoverTerm the latest term whose previous primary was not known to be running
  * @param recoveryTerm the term of the latest recovery that may have lost committed entries, or 0
  * @param recovery absent in the placements of 0.2.0 and earlier
+ * @param formerReplicas the nodes that have left {@code replicas} and retain their copies. It is empty once all of
+ *     {@code replicas} are in sync, which is when those nodes delete them, and in the placements of 0.3.0 and earlier.
  */
 public record Placement(
         @Stored("groupId") UUID groupId,
@@ -27,9 +30,13 @@ public record Placement(
         @Stored("primary") @Nullable NodeId primary,
         @Stored("inSync") List<NodeId> inSync,
         @Stored("recoveryTerm") long recoveryTerm,
-        @Stored("recovery") RecoveryState recovery) {
+        @Stored("recovery") RecoveryState recovery,
+        @Stored("formerReplicas") List<String> formerReplicas) {
     public Placement {
         recovery = Objects.requireNonNullElse(recovery, RecoveryState.NONE);
+        if (formerReplicas == null || listVerifiedNames(inSync).containsAll(replicas)) {
+            formerReplicas = List.of();
+        }
     }
 
     public Placement(
@@ -53,12 +60,24 @@ public record Placement(
                 primary,
                 inSync,
                 0,
-                RecoveryState.NONE);
+                RecoveryState.NONE,
+                List.of());
     }
 
     public Placement markLossyRecovery() {
         return new Placement(
-                groupId, groupName, version, homeNode, replicas, term, failoverTerm, primary, inSync, term, recovery);
+                groupId,
+                groupName,
+                version,
+                homeNode,
+                replicas,
+                term,
+                failoverTerm,
+                primary,
+                inSync,
+                term,
+                recovery,
+                formerReplicas);
     }
 
     public Placement withVersion(int newVersion) {
@@ -73,7 +92,8 @@ public record Placement(
                 primary,
                 inSync,
                 recoveryTerm,
-                recovery);
+                recovery,
+                formerReplicas);
     }
 
     public Placement withRecovery(RecoveryState newRecovery) {
@@ -88,7 +108,8 @@ public record Placement(
                 primary,
                 inSync,
                 recoveryTerm,
-                newRecovery);
+                newRecovery,
+                formerReplicas);
     }
 
     public Placement withReplicas(String newHomeNode, List<String> newReplicas) {
@@ -103,6 +124,21 @@ public record Placement(
                 primary,
                 inSync,
                 recoveryTerm,
-                recovery);
+                recovery,
+                listHolders().stream()
+                        .filter(name -> !newReplicas.contains(name))
+                        .toList());
+    }
+
+    /** Lists the nodes that store a copy of the group, or are to receive one. */
+    public List<String> listHolders() {
+        return Stream.of(replicas, inSync.stream().map(NodeId::name).toList(), formerReplicas)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
+    private static List<String> listVerifiedNames(List<NodeId> members) {
+        return members.stream().filter(NodeId::namesBoot).map(NodeId::name).toList();
     }
 }

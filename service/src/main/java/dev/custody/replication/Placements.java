@@ -126,6 +126,7 @@ final class Placements {
                 primary,
                 inSync.stream().sorted(orderByPreference(placement)).toList(),
                 placement.recoveryTerm(),
-                isReplicated ? placement.recovery().withAcceptedPosition(null) : placement.recovery());
+                isReplicated ? placement.recovery().withAcceptedPosition(null) : placement.recovery(),
+                placement.formerReplicas());
     }
 }

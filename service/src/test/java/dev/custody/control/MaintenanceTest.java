@@ -37,7 +37,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drains, removals, repairs and recoveries, as far as the configuration store decides them. */
 class MaintenanceTest {
@@ -491,13 +490,12 @@ class MaintenanceTest {
     }
 
     @Test
-    void countsPublishedCopyOfRestartedDrainingNode() throws InterruptedException {
+    void namesBlockedDrainOfRestartedNodeUntilSuccessorIsInSync() throws InterruptedException {
         List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
         ZooKeeperRegion primary = nodes.getFirst();
         UUID groupId = startDrainOfOutOfSyncNode(primary);
         Maintenance maintenance = createMaintenance(primary);
 
-        nodes.getLast().setReplicaSizes(0, Map.of(groupId, 1L << 39));
         primary.setWaitingCopies(0, List.of(new WaitingCopy(groupId, "n4", 1L << 40)));
 
         await().atMost(TestEnsemble.TIMEOUT)
@@ -513,15 +511,17 @@ class MaintenanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a placement does not record a replaced node that has left the in-sync set",
-            withExceptions = AssertionError.class)
-    void countsUnpublishedCopyOfRestartedDrainingNode() throws InterruptedException {
-        ZooKeeperRegion primary = region.startPairedNodes(3).getFirst();
+    void countsCopyOfDrainingNodeThatLeftInSyncSetOrStopped() throws InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        ZooKeeperRegion primary = nodes.getFirst();
         startDrainOfOutOfSyncNode(primary);
+        Maintenance maintenance = createMaintenance(primary);
+        assertThat(maintenance.setDraining("n3", true, true).replicaCount()).isOne();
 
-        assertThat(createMaintenance(primary).setDraining("n3", true, true).replicaCount())
-                .isOne();
+        stopNode(nodes, 2);
+
+        assertThat(maintenance.setDraining("n3", true, true).replicaCount()).isOne();
+        assertThat(primary.listNodes()).extracting(NodeStatus::replicaCount).containsExactly(1, 1, 1, 1);
     }
 
     /** Drains n3 to n4, and removes n3 from the in-sync set as a restart does. Returns the group's ID. */
