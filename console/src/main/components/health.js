@@ -1,5 +1,6 @@
 import { h } from 'preact';
 import { formatCount, formatDuration } from '../model/format.js';
+import { formatLink } from '../routes.js';
 import { GroupLinks, Notice } from './basics.js';
 
 /** @type {Record<Schema<'Stall.Kind'>, string>} */
@@ -40,4 +41,21 @@ export function EnsembleNotice({ region, ensemble: { members } }) {
       `${faults.join(', ')}. Without a majority, the region runs no job and replaces no failed replica.`,
     )
   );
+}
+
+/** Shows one notice for each number of remaining copies, the lowest first. @param {Pick<Schema<'NodeList'>, 'region' | 'missing_replicas'>} props */
+export function MissingReplicaNotices({ region, missing_replicas: missingReplicas }) {
+  return [...new Set(missingReplicas.map((entry) => entry.in_sync_count))].sort().map((inSyncCount) => {
+    const entries = missingReplicas.filter((entry) => entry.in_sync_count === inSyncCount);
+    return h(
+      Notice,
+      {
+        tone: inSyncCount < 2 ? 'danger' : 'warning',
+        title: `${formatCount(entries.length, 'group')} with ${inSyncCount} of 3 copies in sync in ${region}:`,
+      },
+      h(GroupLinks, { names: entries.map((entry) => entry.group) }),
+      '. ',
+      h('a', { href: formatLink('nodes') }, 'List the missing replicas'),
+    );
+  });
 }

@@ -1,6 +1,6 @@
 import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
-import { Badge } from '../components/basics.js';
+import { Badge, ItemLink } from '../components/basics.js';
 import { EnsembleNotice } from '../components/health.js';
 import { Page } from '../components/page.js';
 import { renderTable } from '../components/table.js';
@@ -56,6 +56,32 @@ export function NodesPage({ session }) {
         { title: 'NBD', getValue: (node) => node.nbd_url },
       ],
     }),
+    h(MissingReplicaTable, { polls }),
+  );
+}
+
+/** @param {{polls: import('../model/polls.js').Poll<Schema<'NodeList'>>[]}} props */
+function MissingReplicaTable({ polls }) {
+  const rows = polls.flatMap(({ region, data, isCurrent }) =>
+    isCurrent && data ? data.missing_replicas.map((entry) => ({ ...entry, region })) : [],
+  );
+  return (
+    rows.length > 0 && [
+      h('h2', null, 'Missing replicas'),
+      renderTable({
+        label: 'Missing replicas',
+        rows,
+        getKey: (row) => `${row.region}/${row.group}`,
+        emptyText: 'No group lacks a copy.',
+        initialOrder: { title: 'Copies in sync' },
+        columns: [
+          { title: 'Group', getValue: (row) => row.group, renderCell: (row) => h(ItemLink, { section: 'groups', id: row.group }) },
+          { title: 'Region', getValue: (row) => row.region },
+          { title: 'Copies in sync', layout: 'numeric', getValue: (row) => row.in_sync_count },
+          { title: 'Not in sync', getValue: (row) => row.out_of_sync_nodes.join(', ') },
+        ],
+      }),
+    ]
   );
 }
 

@@ -61,6 +61,9 @@ final class GroupFileApplier {
         refuseIfRecoveryWaits(listRecoveringPlacements(placedNames));
         Map<String, GroupChange> changes = planChanges(groups, placedNames, details);
         if (!listPendingGroups(changes).isEmpty() && !hasRejection(changes)) {
+            if (!placedNames.containsAll(listPendingGroups(changes))) {
+                region.checkGroupCreation();
+            }
             call.checkNotSuperseded(scope);
         }
         sendSpecs(
@@ -190,11 +193,6 @@ final class GroupFileApplier {
         } catch (CompletionException exception) {
             throw exception.getCause() instanceof RegionException cause ? cause : exception;
         }
-        if (!listRecoveringPlacements(groupNames).isEmpty()) {
-            // Gives nodes that are still starting the time to answer.
-            calls.readDetails(groupNames, GroupCalls.COMMAND_TIMEOUT);
-            refuseIfRecoveryWaits(listRecoveringPlacements(groupNames));
-        }
     }
 
     private List<Placement> listRecoveringPlacements(Collection<String> groupNames) {
@@ -205,13 +203,10 @@ final class GroupFileApplier {
                 .toList();
     }
 
-    /** The placement of a new group remains, without a spec, so that {@code group recover} can end its wait. */
     private void refuseIfRecoveryWaits(List<Placement> placements) {
         List<String> stoppedNames = RegionRoutes.listStoppedNodes(placements, region.listNodes());
         if (!stoppedNames.isEmpty()) {
-            throw RegionException.createRefusal(
-                    "region %s was recovered, and %s may hold copies of these groups; start those nodes, or run `custody group recover --all --region %1$s --lost %2$s`, then apply the file again"
-                            .formatted(region.getName(), String.join(",", stoppedNames)));
+            throw RegionException.createRecoveryRefusal(region.getName(), stoppedNames);
         }
     }
 

@@ -102,7 +102,9 @@ final class MaintenanceRoutes {
                         .stream()
                         .map(result -> new GroupRecoveryView.Result(
                                 result.group(), result.outcome(), result.risksDataLoss(), result.message()))
-                        .toList());
+                        .toList(),
+                groupNames.isEmpty()
+                        && restrictToCall(call).allowGroupCreation(Set.copyOf(request.lostNodes()), dryRun));
     }
 
     private RegionRecoveryView recoverRegion(ApiCall call) {

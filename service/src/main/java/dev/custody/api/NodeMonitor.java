@@ -1,6 +1,7 @@
 package dev.custody.api;
 
 import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.MissingReplica;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public interface NodeMonitor {
 
     /** Asks every ZooKeeper member for its state. It may block. */
     EnsembleHealth probeEnsemble();
+
+    /** Returns the groups that lack a copy, sorted by name. It includes drills, and deleted groups, which may hold backups. */
+    List<MissingReplica> listMissingReplicas();
 
     /** Returns the reasons why a planned restart of this or a next node should wait. It may block. */
     List<String> listRestartBlockers();

@@ -163,6 +163,7 @@ final class RegionRoutes {
                 (int) nodeList.nodes().stream().filter(NodeList.NodeView::live).count(),
                 groups.size(),
                 groups.size() - statuses.size(),
+                nodeList.missingReplicas(),
                 listAwaitedNodes(groups, nodeList),
                 listKeptCopies(),
                 nodeList.ensemble().hasQuorum() ? maintenance.describeBlockedDrains() : Map.of(),
@@ -258,7 +259,8 @@ final class RegionRoutes {
                 ensemble,
                 region.listNodes().stream()
                         .map(node -> describeNode(node, ensemble))
-                        .toList());
+                        .toList(),
+                monitor.listMissingReplicas());
     }
 
     private NodeList.NodeView describeNode(NodeStatus node, EnsembleHealth ensemble) {

@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import dev.custody.control.ensemble.RecoveryIds;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState.Phase;
@@ -8,10 +9,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +54,43 @@ final class GroupCreator {
                 : CompletableFuture.runAsync(() -> placeGroups(names), executor);
     }
 
+    /** Blocks, and throws the refusal of any new group. See {@link Region#checkGroupCreation}. */
+    void checkGroupCreation() {
+        callOnExecutor(() -> {
+            refreshState();
+            checkRegionCanHoldGroups();
+            List<String> stoppedNames = listStoppedNodes();
+            if (fence.getGeneration() > 0 && choosePhase() == Phase.REGION_RECOVERED && !stoppedNames.isEmpty()) {
+                throw RegionException.createRecoveryRefusal(
+                        caches.getRegionState().name(), stoppedNames);
+            }
+            return true;
+        });
+    }
+
+    /** See {@link Maintenance#allowGroupCreation}. */
+    boolean allowGroupCreation(Set<String> lostNodes, boolean dryRun, Supplier<@Nullable Integer> checkChange) {
+        boolean isWaiting = callOnExecutor(() -> {
+            refreshState();
+            return fence.getGeneration() > 0 && caches.placements().getValues().isEmpty() && !areStoppedNodesLost();
+        });
+        List<String> stoppedNames = listStoppedNodes();
+        if (!isWaiting || stoppedNames.isEmpty()) {
+            return false;
+        } else if (!lostNodes.containsAll(stoppedNames)) {
+            throw RegionException.createRecoveryRefusal(caches.getRegionState().name(), stoppedNames);
+        }
+        for (String nodeName : stoppedNames) {
+            while (!dryRun && !isDeclaredLost(nodeName)) {
+                new ZooKeeperChangeRequestCounter(curator)
+                        .tryWrite(
+                                checkChange,
+                                () -> curator.transactionOp().create().forPath(formatLostNodePath(nodeName)));
+            }
+        }
+        return true;
+    }
+
     /** A failed request is dropped: the peer region announces the group again. */
     void requestGroup(String groupName) {
         if (Names.isValidName(groupName) && requestedNames.add(groupName)) {
@@ -73,10 +114,10 @@ final class GroupCreator {
 
     private void placeGroups(List<String> names) {
         while (!listUnplaced(names).isEmpty()) {
-            caches.synchronizeAll();
-            fence.refreshFence();
+            refreshState();
+            checkRegionCanHoldGroups();
             Phase phase = choosePhase();
-            LoadTable loads = createLoadTable();
+            LoadTable loads = new LoadTable(caches.listNodes(), caches.listPlacements());
             List<String> unplaced = listUnplaced(names);
             for (int start = 0; start < unplaced.size(); start += GROUPS_PER_TRANSACTION) {
                 List<String> batch = unplaced.subList(start, Math.min(unplaced.size(), start + GROUPS_PER_TRANSACTION));
@@ -93,14 +134,15 @@ final class GroupCreator {
 
     /**
      * A silent node may hold a group of the same name that a region recovery lost. Once any group has resumed, every storage node
-     * has answered or was named as lost. In a region without groups, the first ones therefore wait as recovered ones do.
+     * has answered or was named as lost. In a region without groups, the first ones therefore wait as recovered ones do,
+     * unless an operator has named every stopped node as lost.
      */
     private Phase choosePhase() {
         List<Placement> startedGroups = caches.placements().getValues().values().stream()
                 .filter(placement -> placement.term() > 0)
                 .toList();
         if (startedGroups.isEmpty()) {
-            return Phase.REGION_RECOVERED;
+            return areStoppedNodesLost() ? Phase.CREATED_AFTER_RECOVERY : Phase.REGION_RECOVERED;
         } else if (startedGroups.stream()
                 .allMatch(placement -> placement.recovery().awaitsAllNodes())) {
             throw RegionException.createRefusal(
@@ -108,6 +150,40 @@ final class GroupCreator {
                             .formatted(caches.getRegionState().name()));
         }
         return Phase.CREATED_AFTER_RECOVERY;
+    }
+
+    /** Returns false if all storage nodes run. */
+    private boolean areStoppedNodesLost() {
+        List<String> stoppedNames = listStoppedNodes();
+        return !stoppedNames.isEmpty() && stoppedNames.stream().allMatch(this::isDeclaredLost);
+    }
+
+    private boolean isDeclaredLost(String nodeName) {
+        return StoreClient.callStore(() -> curator.checkExists().forPath(formatLostNodePath(nodeName)) != null);
+    }
+
+    /** A declaration holds for one region recovery. */
+    private String formatLostNodePath(String nodeName) {
+        return RecoveryIds.formatPath(fence.getGeneration()) + "/" + nodeName;
+    }
+
+    private List<String> listStoppedNodes() {
+        return caches.listStorageNodes().stream()
+                .filter(name -> !caches.liveNodes().getValues().containsKey(name))
+                .toList();
+    }
+
+    private void refreshState() {
+        fence.refreshFence();
+        caches.synchronizeAll();
+    }
+
+    private boolean callOnExecutor(Supplier<Boolean> task) {
+        try {
+            return CompletableFuture.supplyAsync(task, executor).join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RegionException cause ? cause : exception;
+        }
     }
 
     /** A region recovery may have lost an earlier placement of the same name, whose copies still exist. */
@@ -119,21 +195,20 @@ final class GroupCreator {
                         placement.recovery().startGeneration(generation).withPhase(phase));
     }
 
-    private LoadTable createLoadTable() {
+    private void checkRegionCanHoldGroups() {
         String regionName = caches.getRegionState().name();
         if (caches.getRegionState().peer() == null) {
             throw RegionException.createRefusal(
                     "region %s is not paired, so it cannot hold groups; run `custody region pair`"
                             .formatted(regionName));
         }
-        LoadTable loads = new LoadTable(
-                caches.listNodes(), caches.placements().getValues().values());
-        if (loads.listCandidates().size() < LoadTable.REPLICA_COUNT) {
+        long candidateCount =
+                caches.listNodes().stream().filter(LoadTable::isCandidate).count();
+        if (candidateCount < LoadTable.REPLICA_COUNT) {
             throw RegionException.createRefusal(
                     "region %s has %d storage nodes that are not draining, and a group needs %d; start more with `custody node run`"
-                            .formatted(regionName, loads.listCandidates().size(), LoadTable.REPLICA_COUNT));
+                            .formatted(regionName, candidateCount, LoadTable.REPLICA_COUNT));
         }
-        return loads;
     }
 
     /** Returns false, having created nothing, if another node has created one of the groups. */

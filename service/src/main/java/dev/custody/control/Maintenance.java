@@ -57,6 +57,12 @@ public interface Maintenance {
             boolean dryRun);
 
     /**
+     * Stops a recovered region without groups from waiting for {@code lostNodes} before it creates one. Returns false if it does not
+     * wait, and refuses if another storage node is down too.
+     */
+    boolean allowGroupCreation(Set<String> lostNodes, boolean dryRun);
+
+    /**
      * Lets ZooKeeper form a quorum from the members that answer. It needs no quorum, but this node must be a member.
      *
      * @param lostMembers those of a dry run's result; it is refused if any other member has stopped answering since

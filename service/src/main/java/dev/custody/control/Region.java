@@ -36,6 +36,12 @@ public interface Region {
     Placement findPlacement(String groupName);
 
     /**
+     * Blocks, and refuses if the region cannot start a new group: it is unpaired, has fewer than 3 storage nodes, or was recovered
+     * and waits for a storage node. It places no group.
+     */
+    void checkGroupCreation();
+
+    /**
      * Places those of the groups that have no placement yet, and completes once all are in the local cache. It is refused
      * until the region is paired and has 3 storage nodes.
      */

@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the region did not complete. The message is written for the operator. */
@@ -27,5 +28,12 @@ public final class RegionException extends RuntimeException {
 
     public Kind getKind() {
         return kind;
+    }
+
+    /** Refuses a change of groups whose copies may be on {@code stoppedNames}, as far as a recovered region knows. */
+    public static RegionException createRecoveryRefusal(String regionName, List<String> stoppedNames) {
+        return createRefusal(
+                "region %s was recovered, and %s may hold copies of its groups; start those nodes, or run `custody group recover --all --region %1$s --lost %2$s`"
+                        .formatted(regionName, String.join(",", stoppedNames)));
     }
 }

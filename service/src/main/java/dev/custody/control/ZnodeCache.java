@@ -97,7 +97,7 @@ final class ZnodeCache<T> {
         completeAfterPendingReads(handle, newLoad);
     }
 
-    /** Completes once the cache holds everything that was committed before this call. */
+    /** Completes once the cache holds all that the server's leader had committed before this call. See {@link QuorumBarrier}. */
     CompletableFuture<Void> synchronizeValues() {
         return load.thenCompose(_ -> {
             ZooKeeper handle = StoreClient.findConnectedHandle(curator);

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 record ZooKeeperMaintenance(
         CuratorFramework curator,
         RegionCaches caches,
+        GroupCreator groupCreator,
         EnsembleAccess ensembleAccess,
         CopySurveyor surveyor,
         Supplier<@Nullable Integer> checkChange)
@@ -43,7 +44,7 @@ record ZooKeeperMaintenance(
 
     @Override
     public Maintenance restrictToChange(Supplier<@Nullable Integer> newCheckChange) {
-        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor, newCheckChange);
+        return new ZooKeeperMaintenance(curator, caches, groupCreator, ensembleAccess, surveyor, newCheckChange);
     }
 
     @Override
@@ -226,6 +227,7 @@ record ZooKeeperMaintenance(
             boolean acceptDataLoss,
             @Nullable Map<String, String> confirmedRisks,
             boolean dryRun) {
+        QuorumBarrier.awaitCommittedWrites(curator);
         caches.synchronizeAll();
         for (String nodeName : lostNodes) {
             if (!caches.nodes().getValues().containsKey(nodeName)
@@ -237,6 +239,11 @@ record ZooKeeperMaintenance(
         return new GroupRecoveryOrder(
                         curator, caches, surveyor, lostNodes, acceptDataLoss, confirmedRisks, dryRun, checkChange)
                 .recoverGroups(groupNames);
+    }
+
+    @Override
+    public boolean allowGroupCreation(Set<String> lostNodes, boolean dryRun) {
+        return groupCreator.allowGroupCreation(lostNodes, dryRun, checkChange);
     }
 
     @Override
@@ -269,6 +276,7 @@ record ZooKeeperMaintenance(
 
     /** Returns the version of {@link Znodes#DRAINING}, which every drain and removal raises. The caches are at least as new. */
     private int synchronizeMembership() {
+        QuorumBarrier.awaitCommittedWrites(curator);
         int version = StoreClient.callStore(() -> curator.checkExists().forPath(Znodes.DRAINING))
                 .getVersion();
         caches.synchronizeAll();

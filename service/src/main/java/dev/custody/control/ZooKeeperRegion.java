@@ -138,7 +138,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     }
 
     public Maintenance createMaintenance(EnsembleAccess ensembleAccess, CopySurveyor surveyor) {
-        return new ZooKeeperMaintenance(curator, caches, ensembleAccess, surveyor, () -> null);
+        return new ZooKeeperMaintenance(curator, caches, groupCreator, ensembleAccess, surveyor, () -> null);
     }
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
@@ -253,6 +253,11 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     @Override
     public @Nullable Placement findPlacement(String groupName) {
         return caches.placements().getValues().get(groupName);
+    }
+
+    @Override
+    public void checkGroupCreation() {
+        groupCreator.checkGroupCreation();
     }
 
     @Override

@@ -1173,6 +1173,7 @@ components:
       properties:
         dry_run: {type: boolean}
         results: {type: array, items: {$ref: '#/components/schemas/GroupRecoveryView.Result'}}
+        allows_group_creation: {type: boolean, description: Whether a recovered region without groups stops waiting for the lost nodes}
     GroupRecoveryView.Result:
       type: object
       properties:
@@ -1238,12 +1239,20 @@ components:
         group_count: {type: integer}
         remaining_bytes: {type: integer, format: int64}
         remaining_seconds: {type: number, description: 'At the whole link_rate, uncompressed'}
+    MissingReplica:
+      description: A group with fewer in-sync copies on running nodes than replicas. It may be a drill or a deleted group.
+      type: object
+      properties:
+        group: {type: string}
+        in_sync_count: {type: integer}
+        out_of_sync_nodes: {type: array, items: {type: string}, description: Its replicas that are down or catching up or being rebuilt}
     NodeList:
       type: object
       properties:
         region: {type: string}
         ensemble: {$ref: '#/components/schemas/EnsembleHealth'}
         nodes: {type: array, items: {$ref: '#/components/schemas/NodeList.NodeView'}}
+        missing_replicas: {type: array, items: {$ref: '#/components/schemas/MissingReplica'}}
     NodeList.NodeView:
       type: object
       properties:
@@ -1336,6 +1345,7 @@ components:
         live_node_count: {type: integer}
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
+        missing_replicas: {type: array, items: {$ref: '#/components/schemas/MissingReplica'}}
         awaited_nodes: {type: array, items: {type: string}, description: The stopped or silent or emptied nodes for which unavailable groups wait}
         kept_copies:
           type: object

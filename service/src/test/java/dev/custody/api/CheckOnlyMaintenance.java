@@ -45,6 +45,11 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
     }
 
     @Override
+    public boolean allowGroupCreation(Set<String> lostNodes, boolean dryRun) {
+        throw runCheck();
+    }
+
+    @Override
     public RegionRecoveryResult recoverRegion(List<String> lostMembers, String confirmedRisk, boolean dryRun) {
         throw runCheck();
     }

@@ -1,10 +1,12 @@
 package dev.custody.api;
 
 import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.MissingReplica;
 import java.util.List;
 
 /** A monitor whose answers a test sets. */
 final class FakeMonitor implements NodeMonitor {
+    volatile List<MissingReplica> missingReplicas = List.of();
     static final String METRICS = "custody_ready 1.0\n";
 
     volatile boolean started = true;
@@ -53,5 +55,10 @@ final class FakeMonitor implements NodeMonitor {
     @Override
     public String formatMetrics() {
         return METRICS;
+    }
+
+    @Override
+    public List<MissingReplica> listMissingReplicas() {
+        return missingReplicas;
     }
 }

@@ -262,6 +262,13 @@ final class FakeRegion implements Region, GroupClient {
     }
 
     @Override
+    public void checkGroupCreation() {
+        if (recovery.awaitsAllNodes()) {
+            throw RegionException.createRecoveryRefusal(getName(), List.of("north-2"));
+        }
+    }
+
+    @Override
     public CompletableFuture<Void> createGroups(Collection<String> groupNames) {
         groupNames.forEach(name -> groups.putIfAbsent(Names.deriveGroupId(name), new Group(name)));
         return CompletableFuture.completedFuture(null);

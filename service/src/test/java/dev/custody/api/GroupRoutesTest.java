@@ -12,6 +12,7 @@ import dev.custody.api.model.GroupDiff;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.Json;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupRoutesTest {
     @AutoClose
@@ -72,7 +72,7 @@ class GroupRoutesTest {
         api.region.recovery = RecoveryState.NONE.startGeneration(1);
         String group = formatGroup("first", "north", "1GiB");
 
-        for (String query : List.of("", "?dry_run=true", "")) {
+        for (String query : List.of("?dry_run=true", "", "?dry_run=true", "")) {
             assertThat(api.expectError(
                             "POST",
                             "/v1/groups/apply" + query,
@@ -82,24 +82,9 @@ class GroupRoutesTest {
         }
 
         assertThat(api.region.changes).isEmpty();
-        assertThat(api.region.findPlacement("first")).isNotNull();
+        assertThat(api.region.findPlacement("first")).isNull();
         api.region.recovery = RecoveryState.NONE;
         assertThat(listChanges(api.applyGroups("", group))).containsExactly(Change.CREATED);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a dry run checks only existing placements for a region recovery",
-            withExceptions = AssertionError.class)
-    void predictsRefusalOfFirstGroupAfterRegionRecovery() {
-        api.region.recovery = RecoveryState.NONE.startGeneration(1);
-
-        assertThat(api.expectError(
-                        "POST",
-                        "/v1/groups/apply?dry_run=true",
-                        "{'groups': [%s]}".formatted(formatGroup("first", "north", "1GiB")),
-                        ApiError.Code.REFUSED))
-                .contains("was recovered");
     }
 
     @Test
@@ -208,6 +193,7 @@ class GroupRoutesTest {
                 .isEqualTo(
                         new GroupView("down", "north-1", List.of("north-1", "north-2"), List.of("north-1"), 1, null));
         assertThat(groups.getLast().status().splitBrainRisk()).isTrue();
+        api.monitor.missingReplicas = List.of(new MissingReplica("down", 1, List.of("north-2")));
         assertThat(api.get("/v1/status", RegionStatus.class))
                 .isEqualTo(new RegionStatus(
                         "north",
@@ -219,6 +205,7 @@ class GroupRoutesTest {
                         1,
                         3,
                         1,
+                        api.monitor.missingReplicas,
                         List.of("north-2"),
                         Map.of(),
                         Map.of(),

@@ -257,6 +257,52 @@ class MaintenanceTest {
         });
     }
 
+    @Test
+    void refusesFirstGroupAfterRegionRecoveryUntilAllStoppedNodesAreDeclaredLost()
+            throws IOException, InterruptedException {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(4);
+        ZooKeeperRegion node = nodes.getFirst();
+        Maintenance maintenance = createMaintenance(node);
+        Set<String> stoppedNames = Set.of("n3", "n4");
+        stopNode(nodes, 2);
+        stopNode(nodes, 3);
+        node.checkGroupCreation();
+        assertThat(maintenance.allowGroupCreation(stoppedNames, false)).isFalse();
+
+        region.recoverStore();
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .untilAsserted(
+                        () -> assertThatThrownBy(node::checkGroupCreation).hasMessageContaining("--lost n3,n4"));
+        assertThatThrownBy(() -> maintenance.allowGroupCreation(Set.of("n3"), false))
+                .hasMessageContaining("--lost n3,n4");
+        assertThat(maintenance.allowGroupCreation(stoppedNames, true)).isTrue();
+        assertThatThrownBy(node::checkGroupCreation).hasMessageContaining("--lost n3,n4");
+        assertThat(node.listPlacements()).isEmpty();
+
+        assertThat(maintenance.allowGroupCreation(stoppedNames, false)).isTrue();
+
+        node.checkGroupCreation();
+        node.createGroups(List.of("first")).join();
+        assertThat(node.findPlacement("first").recovery().phase())
+                .isEqualTo(RecoveryState.Phase.CREATED_AFTER_RECOVERY);
+    }
+
+    /** A deposed leader answers reads and {@code sync}, but cannot commit the transaction that takes a zxid. */
+    @Test
+    void confirmsDrainProgressWithQuorum() throws Exception {
+        ZooKeeperRegion node = region.startPairedNodes(4).getFirst();
+        int pollCount = 50;
+        long startZxid = node.getCurator().setData().forPath(Znodes.REGION).getMzxid();
+
+        for (int index = 0; index < pollCount; index++) {
+            createMaintenance(node).setDraining("n4", true, true);
+        }
+
+        assertThat(node.getCurator().setData().forPath(Znodes.REGION).getMzxid())
+                .isGreaterThan(startZxid + pollCount);
+    }
+
     private void resumeGroup(ZooKeeperRegion node) {
         Placement placement = node.findPlacement(GROUP_NAME);
         storePlacement(node, placement.withRecovery(placement.recovery().withPhase(RecoveryState.Phase.NORMAL)));
@@ -548,9 +594,7 @@ class MaintenanceTest {
                         placement.homeNode(),
                         placement.replicas(),
                         2,
-                        2,
-                        members.getFirst(),
-                        members));
+2, members.getFirst(), members, placement.recoveryTerm(), placement.recovery(), placement.formerReplicas()));
     }
 
     @Test

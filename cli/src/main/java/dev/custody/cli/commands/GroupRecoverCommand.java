@@ -47,8 +47,11 @@ final class GroupRecoverCommand extends MaintenanceCommand {
         }
         GroupRecoveryView plan =
                 client.recoverGroups(new GroupRecoveryRequest(groupNames, lostNodes, acceptDataLoss, null), true);
-        if (changeOptions.dryRun || plan.results().stream().noneMatch(result -> result.outcome() == Outcome.DONE)) {
-            return printResults(new GroupRecoveryView(changeOptions.dryRun, plan.results()));
+        boolean hasEffect = plan.allowsGroupCreation()
+                || plan.results().stream().anyMatch(result -> result.outcome() == Outcome.DONE);
+        if (changeOptions.dryRun || !hasEffect) {
+            return printResults(
+                    new GroupRecoveryView(changeOptions.dryRun, plan.results(), plan.allowsGroupCreation()));
         }
         confirmChange(formatResults(plan), "Recover these groups in region %s?".formatted(regionName));
         // The request covers only what was shown: no further group, and in each group no other loss of data.
@@ -70,7 +73,13 @@ final class GroupRecoverCommand extends MaintenanceCommand {
     }
 
     private String formatResults(GroupRecoveryView view) {
-        if (view.results().isEmpty()) {
+        if (view.allowsGroupCreation()) {
+            return "region %s has no group, and %s new ones without %s, which may hold groups that its recovery lost"
+                    .formatted(
+                            regionName,
+                            view.dryRun() ? "would create" : "now creates",
+                            String.join(" and ", lostNodes));
+        } else if (view.results().isEmpty()) {
             return "no selected group waits for " + String.join(" or ", lostNodes);
         }
         Table table = new Table("GROUP", "OUTCOME", "DETAIL");

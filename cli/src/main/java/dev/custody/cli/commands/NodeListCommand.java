@@ -42,8 +42,10 @@ final class NodeListCommand extends ClusterCommand {
         output.printResult(
                 new Document(entries, ensembles),
                 () -> formatRows(entries)
-                        + ensembles.entrySet().stream()
-                                .map(entry -> RegionHealthReport.formatEnsemble(entry.getKey(), entry.getValue()))
+                        + lists.responses().values().stream()
+                                .map(list -> RegionHealthReport.formatEnsemble(list.region(), list.ensemble())
+                                        + RegionHealthReport.formatMissingReplicas(
+                                                list.region(), list.missingReplicas()))
                                 .collect(Collectors.joining()));
         return ExitCode.DONE;
     }

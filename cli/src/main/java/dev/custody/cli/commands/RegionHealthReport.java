@@ -8,11 +8,17 @@ import static dev.custody.cli.commands.Formats.formatList;
 
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.EnsembleHealth.MemberState;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.RegionStatus;
+import dev.custody.model.NameLists;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/** The lines on a region's ZooKeeper ensemble, stalled groups and seeding. Each is empty if there is nothing to report. */
+/** The lines on a region's ZooKeeper ensemble, missing replicas, stalled groups and seeding. Each is empty if there is nothing to report. */
 final class RegionHealthReport {
+    private static final int MAX_NAMED_GROUP_COUNT = 20;
+
     private RegionHealthReport() {}
 
     static String formatServingCount(EnsembleHealth ensemble) {
@@ -39,8 +45,33 @@ final class RegionHealthReport {
         return "ZooKeeper in %s: %s; %s.%n".formatted(regionName, formatList(problems), consequence);
     }
 
+    /** Returns one line for each number of remaining copies, the lowest first. */
+    static String formatMissingReplicas(String regionName, List<MissingReplica> missingReplicas) {
+        var text = new StringBuilder();
+        missingReplicas.stream()
+                .collect(Collectors.groupingBy(MissingReplica::inSyncCount, TreeMap::new, Collectors.toList()))
+                .forEach((inSyncCount, groups) ->
+                        text.append("Missing replicas in %s: %s with %d of 3 copies in sync (%s). Not in sync: %s.%n"
+                                .formatted(
+                                        regionName,
+                                        formatCount(groups.size(), "group"),
+                                        inSyncCount,
+                                        NameLists.abbreviateNames(
+                                                groups.stream()
+                                                        .map(MissingReplica::group)
+                                                        .toList(),
+                                                MAX_NAMED_GROUP_COUNT),
+                                        NameLists.abbreviateNames(groups.stream()
+                                                .flatMap(group -> group.outOfSyncNodes().stream())
+                                                .distinct()
+                                                .sorted()
+                                                .toList()))));
+        return text.toString();
+    }
+
     static String formatRegion(RegionStatus status) {
         var text = new StringBuilder(formatEnsemble(status.region(), status.ensemble()));
+        text.append(formatMissingReplicas(status.region(), status.missingReplicas()));
         if (!status.awaitedNodes().isEmpty()) {
             text.append(
                     ("Unavailable groups in %s wait for %s. Start those nodes or, if they or their disks are lost, run:%n"

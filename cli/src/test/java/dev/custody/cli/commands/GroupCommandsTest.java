@@ -259,7 +259,8 @@ class GroupCommandsTest {
                         List.of(
                                 new GroupRecoveryView.Result("lossy", Outcome.DONE, true, "one copy"),
                                 new GroupRecoveryView.Result("intact", Outcome.DONE, false, "loses nothing"),
-                                new GroupRecoveryView.Result("silent", Outcome.REFUSED, true, "did not answer"))));
+                                new GroupRecoveryView.Result("silent", Outcome.REFUSED, true, "did not answer")),
+                        false));
 
         cluster.runCommand("group recover --all --region north --lost north-1 --accept-data-loss --yes");
 

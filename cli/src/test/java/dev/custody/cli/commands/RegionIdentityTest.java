@@ -108,7 +108,8 @@ class RegionIdentityTest {
         setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", SOUTH_ID);
         var controller = new NodeList.NodeView("north-1", null, NodeState.UP, true, true, false, true, "", "", 0, 0);
         cluster.north.setHandler(
-                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(controller)));
+                "/v1/nodes",
+                _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(controller), List.of()));
         cluster.north.setHandler("/v1/region", _ -> new ApiError(ApiError.Code.UNAVAILABLE, "starting"));
         cluster.north.setHandler("/v1/region/recover", _ -> {
             setIdentity(cluster.north, "north", NORTH_ID, SOUTH_ID, "0.3.0");
@@ -156,7 +157,7 @@ class RegionIdentityTest {
     void drainsNoNodeWhoseNameSilentRegionMayShare() {
         var node = new NodeList.NodeView("node-4", null, NodeState.UP, true, true, false, false, "", "", 0, 0);
         cluster.north.setHandler(
-                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node)));
+                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node), List.of()));
         cluster.south.crashNode();
 
         assertThat(cluster.runCommand("node drain node-4").stderr()).contains("Pass --region");

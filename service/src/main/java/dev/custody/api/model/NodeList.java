@@ -4,7 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The response of {@code GET /v1/nodes}: every node that has joined the region, sorted by name. */
-public record NodeList(String region, EnsembleHealth ensemble, List<NodeView> nodes) {
+public record NodeList(
+        String region, EnsembleHealth ensemble, List<NodeView> nodes, List<MissingReplica> missingReplicas) {
     /** {@code live} is true only in the state {@code up}. */
     public record NodeView(
             String name,

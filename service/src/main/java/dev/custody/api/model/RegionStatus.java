@@ -24,6 +24,7 @@ public record RegionStatus(
         int liveNodeCount,
         int groupCount,
         int unavailableGroupCount,
+        List<MissingReplica> missingReplicas,
         List<String> awaitedNodes,
         Map<String, List<String>> keptCopies,
         Map<String, String> blockedDrains,

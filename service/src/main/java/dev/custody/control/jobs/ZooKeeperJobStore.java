@@ -11,6 +11,7 @@ import static dev.custody.control.jobs.JobZnodes.getRecordPath;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.custody.control.QuorumBarrier;
 import dev.custody.control.RegionException;
 import dev.custody.control.ZooKeeperChangeRequestCounter;
 import dev.custody.control.jobs.JobZnodes.DefinitionHeader;
@@ -70,6 +71,10 @@ public final class ZooKeeperJobStore implements JobStore {
                     syncWithLeader();
                     return readLiveJob(requestId);
                 })
+                .or(() -> callZooKeeper(() -> {
+                    // A client concludes from a missing job that its request has not acted.
+                    QuorumBarrier.awaitCommittedWrites(curator);
+                    return readLiveJob(requestId); }))
                 .orElse(null);
     }
 

@@ -2,6 +2,7 @@ package dev.custody.node.monitoring;
 
 import dev.custody.api.NodeMonitor;
 import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.model.Placement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,15 @@ public final class LocalNodeMonitor implements NodeMonitor {
     public EnsembleHealth probeEnsemble() {
         List<EnsembleHealth.Member> members = ensembleProbe.probeMembers();
         return new EnsembleHealth(findCacheAgeSeconds(), members);
+    }
+
+    @Override
+    public List<MissingReplica> listMissingReplicas() {
+        var redundancy = Redundancy.fromNodes(node.id(), node.region().listNodes());
+        return node.region().listPlacements().stream()
+                .filter(redundancy::isMissingReplica)
+                .map(redundancy::describeMissingReplica)
+                .toList();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.custody.node.monitoring;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.custody.api.model.MissingReplica;
 import dev.custody.control.NodeStatus;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
@@ -20,6 +21,19 @@ record Redundancy(NodeId localNode, Set<String> liveNodeNames) {
     boolean isMissingReplica(Placement placement) {
         return placement.inSync().stream().filter(this::isCurrentMember).count()
                 < placement.replicas().size();
+    }
+
+    MissingReplica describeMissingReplica(Placement placement) {
+        List<String> inSyncNames = placement.inSync().stream()
+                .filter(this::isCurrentMember)
+                .map(NodeId::name)
+                .toList();
+        return new MissingReplica(
+                placement.groupName(),
+                inSyncNames.size(),
+                placement.replicas().stream()
+                        .filter(name -> !inSyncNames.contains(name))
+                        .toList());
     }
 
     boolean involvesLocalNode(Placement placement) {

@@ -1,0 +1,26 @@
+import assert from 'node:assert/strict';
+import { findRow, saveScreenshots, waitForText } from './browser.js';
+import { startSuite } from './suite.js';
+
+const { cluster, testPage } = await startSuite([{ name: 'billing' }, { name: 'orders' }]);
+
+testPage('lists the groups that lack a copy until their node has caught up', 'overview', async (page) => {
+  await waitForText(page, '2 of 2 groups are protected');
+
+  await cluster.killNodes('north-3');
+
+  await waitForText(page, '2 groups with 2 of 3 copies in sync in north: billing, orders');
+  await saveScreenshots(page, 'overview-missing-replicas');
+  assert.deepEqual(
+    (await cluster.runCommand('status')).regions.north.missing_replicas,
+    ['billing', 'orders'].map((group) => ({ group, in_sync_count: 2, out_of_sync_nodes: ['north-3'] })),
+  );
+  await page.getByRole('link', { name: 'List the missing replicas' }).click();
+  const row = findRow(page, 'orders').filter({ hasText: 'north-3' });
+  await row.waitFor();
+  await saveScreenshots(page, 'nodes-missing-replicas');
+
+  await cluster.runLocalCommand('node', 'start', 'north-3');
+
+  await row.waitFor({ state: 'hidden' });
+});
