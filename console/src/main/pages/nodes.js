@@ -75,7 +75,11 @@ function MissingReplicaTable({ polls }) {
         emptyText: 'No group lacks a copy.',
         initialOrder: { title: 'Copies in sync' },
         columns: [
-          { title: 'Group', getValue: (row) => row.group, renderCell: (row) => h(ItemLink, { section: 'groups', id: row.group }) },
+          {
+            title: 'Group',
+            getValue: (row) => row.group,
+            renderCell: (row) => h(ItemLink, { section: 'groups', id: row.group }),
+          },
           { title: 'Region', getValue: (row) => row.region },
           { title: 'Copies in sync', layout: 'numeric', getValue: (row) => row.in_sync_count },
           { title: 'Not in sync', getValue: (row) => row.out_of_sync_nodes.join(', ') },

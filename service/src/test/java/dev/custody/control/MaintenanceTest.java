@@ -594,7 +594,12 @@ class MaintenanceTest {
                         placement.homeNode(),
                         placement.replicas(),
                         2,
-2, members.getFirst(), members, placement.recoveryTerm(), placement.recovery(), placement.formerReplicas()));
+                        2,
+                        members.getFirst(),
+                        members,
+                        placement.recoveryTerm(),
+                        placement.recovery(),
+                        placement.formerReplicas()));
     }
 
     @Test

@@ -205,6 +205,7 @@ class RepairTest extends GroupFixture {
         region.getCatalog().setReplicas(groupId, List.of("n4", "n5", "n3"));
         runForSeconds(10);
         assertEquals(List.of("n4", "n3", "n1", "n2"), listInSyncNames());
+        assertEquals(List.of("n1", "n2"), getPlacement().formerReplicas());
 
         startNodes("n5");
         runLoadUntilFullyReplicated();
@@ -212,6 +213,7 @@ class RepairTest extends GroupFixture {
         runForSeconds(1);
 
         assertEquals("n4", getPlacement().primary().name());
+        assertEquals(List.of(), getPlacement().formerReplicas());
         assertFalse(region.getNode("n1").storesGroup(groupId));
         assertFalse(region.getNode("n2").storesGroup(groupId));
     }

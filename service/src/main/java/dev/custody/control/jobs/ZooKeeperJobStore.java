@@ -74,7 +74,8 @@ public final class ZooKeeperJobStore implements JobStore {
                 .or(() -> callZooKeeper(() -> {
                     // A client concludes from a missing job that its request has not acted.
                     QuorumBarrier.awaitCommittedWrites(curator);
-                    return readLiveJob(requestId); }))
+                    return readLiveJob(requestId);
+                }))
                 .orElse(null);
     }
 
