@@ -13,6 +13,8 @@ import dev.custody.control.ChangeScope;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
+import dev.custody.custody.Refusal;
+import dev.custody.group.command.ServerCheck;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
@@ -22,6 +24,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
 import java.time.Duration;
@@ -139,11 +142,18 @@ final class GroupFileApplier {
                 name, placedNames.contains(name) ? planPlacedGroup(group, details.get(name)) : planNewGroup(group)));
 
         // The standby checks too, because otherwise its missing driver would show only at a takeover.
-        var driverCheck = new DriverCheck(region.getName(), region.listNodes());
+        List<RegionHosts.Host> hosts = region.listHosts();
         groups.forEach((name, group) -> {
-            String problem = driverCheck.describeMissingDriver(group.spec(), region.findPlacement(name));
-            if (problem != null) {
-                changes.put(name, new GroupChange(name, Change.REFUSED, RefusalReason.UNKNOWN_DRIVER, problem));
+            Placement placement = region.findPlacement(name);
+            GroupReply.Detail detail = details.get(name);
+            var check = new ServerCheck(
+                    new RegionHosts(region.getName(), placement == null ? null : placement.homeNode(), hosts));
+            // A standby's spec can be outdated.
+            GroupSpec previousSpec =
+                    detail != null && detail.status().state() == CustodyState.ACTIVE ? detail.spec() : null;
+            Refusal refusal = check.checkAppliedSpec(group.spec(), previousSpec);
+            if (refusal != null) {
+                changes.put(name, new GroupChange(name, Change.REFUSED, refusal.reason(), refusal.message()));
             }
         });
         return changes;

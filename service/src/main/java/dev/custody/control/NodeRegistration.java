@@ -1,7 +1,13 @@
 package dev.custody.control;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.custody.model.DriverType;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.Stored;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a node publishes about itself. Addresses are HOST:PORT. It remains while the node is down. */
@@ -14,9 +20,28 @@ public record NodeRegistration(
         @Stored("nodeAddress") String nodeAddress,
         @Stored("linkAddress") String linkAddress,
         @Stored("capacityBytes") long capacityBytes,
-        @Stored("driverNames") @Nullable List<String> driverNames) {
+        @Stored("driverNames") @Nullable List<String> driverNames,
+        @Stored("qemuDriverNames") @Nullable List<String> qemuDriverNames) {
     NodeRegistration withCapacityBytes(long byteCount) {
         return new NodeRegistration(
-                name, rack, storage, apiAddress, nbdAddress, nodeAddress, linkAddress, byteCount, driverNames);
+                name,
+                rack,
+                storage,
+                apiAddress,
+                nbdAddress,
+                nodeAddress,
+                linkAddress,
+                byteCount,
+                driverNames,
+                qemuDriverNames);
+    }
+
+    RegionHosts.Host describeHost(boolean isLive) {
+        Map<String, DriverType> driverTypes = new TreeMap<>();
+        requireNonNullElse(driverNames, List.<String>of())
+                .forEach(driver -> driverTypes.put(driver, DriverType.PROCESS));
+        requireNonNullElse(qemuDriverNames, List.<String>of())
+                .forEach(driver -> driverTypes.put(driver, DriverType.QEMU));
+        return new RegionHosts.Host(name, storage, isLive, driverTypes);
     }
 }

@@ -1,6 +1,7 @@
 package dev.custody.control;
 
 import dev.custody.model.Placement;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import java.util.Collection;
 import java.util.List;
@@ -24,6 +25,9 @@ public interface Region {
 
     /** Returns the registered nodes, sorted by name. */
     List<NodeStatus> listNodes();
+
+    /** Lists the registered nodes with their drivers. Its cost is independent of the number of groups. */
+    List<RegionHosts.Host> listHosts();
 
     /** Returns the name of the node that is the controller, or null during an election. */
     @Nullable

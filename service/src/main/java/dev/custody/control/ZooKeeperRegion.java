@@ -4,6 +4,7 @@ import dev.custody.control.Znodes.RegionState;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.MemberSelector;
 import dev.custody.model.Placement;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.Catalog;
 import dev.custody.replication.WaitingCopy;
@@ -238,6 +239,13 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     @Override
     public List<NodeStatus> listNodes() {
         return caches.listNodes();
+    }
+
+    @Override
+    public List<RegionHosts.Host> listHosts() {
+        return caches.nodes().getValues().values().stream()
+                .map(node -> node.describeHost(caches.liveNodes().getValues().containsKey(node.name())))
+                .toList();
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.custody.mirror;
 import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.Protection;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Wire;
 import dev.custody.storage.StateBudget;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param ageMillis the age of the sender's oldest write that its oldest snapshot lacks; 0 without one, or {@link #UNKNOWN_AGE_MILLIS}
  * @param unmirroredBytes an upper bound on the data that the sender would have to mirror, beyond its branch
  * @param storedBytes the same for a full copy
+ * @param hosts null unless the sender is a standby that answers under a confirmed term
  * @param keptBackupIds the complete backups that the sender is not about to delete
  * @param replicaNodes the nodes that store a delta in the sender's region, its primary first
  * @param backlog null unless the sender is transferring a delta to its standby
@@ -40,6 +42,7 @@ public record PeerReport(
         @Wire(9) long unmirroredBytes,
         @Wire(10) long storedBytes,
         @Wire(11) List<ServerCondition> serversNotRunning,
+        @Wire(55) @Nullable RegionHosts hosts,
         @Wire(12) List<String> keptBackupIds,
         @Wire(13) BranchReport branch,
         @Wire(20) List<String> replicaNodes,
@@ -65,6 +68,7 @@ public record PeerReport(
                 Math.min(unmirroredBytes, dataBytes),
                 isFullCopy ? dataBytes : storedBytes,
                 serversNotRunning,
+                hosts,
                 keptBackupIds,
                 branch,
                 replicaNodes,

@@ -48,6 +48,9 @@ public enum RefusalReason {
     @Wire(24)
     @Stored("UNKNOWN_DRIVER")
     UNKNOWN_DRIVER,
+    @Wire(55)
+    @Stored("SERVER_CANNOT_START")
+    SERVER_CANNOT_START,
     /** Never a refusal: the command has acted, and failed because managed servers did not start. */
     @Wire(25)
     @Stored("SERVERS_NOT_RUNNING")
@@ -100,6 +103,7 @@ public enum RefusalReason {
     public boolean isRetryable() {
         return this == PEER_UNREACHABLE
                 || this == LIMIT_EXCEEDED
+                || this == SERVER_CANNOT_START
                 || this == TAKEOVER_PENDING
                 || this == COPY_IN_PROGRESS
                 || this == NOT_PROTECTED

@@ -1,7 +1,10 @@
 package dev.custody.model;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +21,28 @@ public record ServerSpec(
         @Wire(4) @Stored("parameters") Map<String, String> parameters,
         @Wire(5) @Stored("hosts") Map<String, String> hosts,
         @Wire(6) @Stored("disks") List<DiskSpec> disks) {
+    private static final Pattern NON_ALPHANUMERIC = Pattern.compile("[^A-Z0-9]");
+
     public String chooseHost(String region, String homeNode) {
         return hosts.getOrDefault(region, homeNode);
     }
 
     public List<String> listDiskNames() {
         return disks.stream().map(DiskSpec::name).toList();
+    }
+
+    /** Parameters come through the API. The prefix keeps them from setting a variable such as LD_PRELOAD. */
+    public Map<String, String> mapParametersToVariables() {
+        Map<String, String> variables = new TreeMap<>();
+        parameters.forEach((parameterName, value) -> {
+            String variable = "CUSTODY_PARAMETER_"
+                    + NON_ALPHANUMERIC
+                            .matcher(parameterName.toUpperCase(Locale.ROOT))
+                            .replaceAll("_");
+            if (variables.put(variable, value) != null) {
+                throw new IllegalArgumentException("two parameters map to the variable " + variable);
+            }
+        });
+        return variables;
     }
 }

@@ -194,7 +194,8 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         RelayingNetwork regionNetwork =
                 NodeMessages.createRelayingNetwork(loop, regionTransport.getNetwork(shardIndex));
         Network linkNetwork = linkTransport.getNetwork(shardIndex);
-        var supervisor = new ShardSupervisor(loop, regionNetwork, configuration.region(), shardIndex, serverDriver);
+        var supervisor = new ShardSupervisor(
+                loop, regionNetwork, configuration.region(), shardIndex, serverDriver, region::listHosts);
         supervisor.start();
         var context = new ShardContext(
                 loop, regionNetwork, linkNetwork, catalog, supervisor, _ -> this, region::findRegionPair, audit);

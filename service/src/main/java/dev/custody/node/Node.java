@@ -181,7 +181,8 @@ public final class Node {
                 configuration.formatAdvertisedAddress(configuration.nodePort()),
                 configuration.advertisedLinkAddress(),
                 directory.getCapacityBytes(),
-                configuration.drivers().keySet().stream().sorted().toList());
+                configuration.drivers().keySet().stream().sorted().toList(),
+                configuration.listQemuDriverNames());
     }
 
     /** After a defect or a failed disk, no state in memory can be trusted, so no other code may run. */

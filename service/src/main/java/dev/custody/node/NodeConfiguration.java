@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.custody.config.YamlFiles;
 import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.model.Addresses;
+import dev.custody.model.DriverType;
 import dev.custody.model.Units;
 import dev.custody.servers.process.ProcessDefinition;
 import java.nio.file.Path;
@@ -74,12 +75,20 @@ public record NodeConfiguration(
         }
 
         ProcessDefinition toDefinition() {
-            var driverType = ProcessDefinition.Type.valueOf(type.toUpperCase(Locale.ROOT));
+            var driverType = DriverType.valueOf(type.toUpperCase(Locale.ROOT));
             return new ProcessDefinition(
                     driverType,
                     command,
                     stopGrace == null ? driverType.getDefaultStopGrace() : Units.parseDuration(stopGrace));
         }
+    }
+
+    List<String> listQemuDriverNames() {
+        return drivers.entrySet().stream()
+                .filter(entry -> entry.getValue().toDefinition().type() == DriverType.QEMU)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
     }
 
     /** Reads and validates a file. Relative paths in it start at the file's directory. */

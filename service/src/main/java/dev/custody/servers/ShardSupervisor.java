@@ -4,6 +4,7 @@ import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.primary.StopResult;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Shards;
 import dev.custody.runtime.EventLoop;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One shard's server supervision, in both roles: it executes the plans of the groups whose primary is this node, and
@@ -32,6 +34,7 @@ public final class ShardSupervisor implements ServerSupervisor {
     private final String region;
     private final int shardIndex;
     private final ServerDriver driver;
+    private final Supplier<List<RegionHosts.Host>> hosts;
     private final Map<UUID, PlanExecution> executions = new HashMap<>();
     private final Map<UUID, HostedGroup> hostedGroups = new LinkedHashMap<>();
 
@@ -39,12 +42,19 @@ public final class ShardSupervisor implements ServerSupervisor {
     private final Set<PlanExecution> activeExecutions = new LinkedHashSet<>();
 
     /** {@code network} is the region's, and must decode {@link ServerMessage}. A node's shards share one driver. */
-    public ShardSupervisor(EventLoop loop, Network network, String region, int shardIndex, ServerDriver driver) {
+    public ShardSupervisor(
+            EventLoop loop,
+            Network network,
+            String region,
+            int shardIndex,
+            ServerDriver driver,
+            Supplier<List<RegionHosts.Host>> hosts) {
         this.loop = loop;
         this.network = network;
         this.region = region;
         this.shardIndex = shardIndex;
         this.driver = driver;
+        this.hosts = hosts;
     }
 
     /** Adopts this shard's running servers and starts to handle messages. Call it once, on the event loop. */
@@ -78,6 +88,11 @@ public final class ShardSupervisor implements ServerSupervisor {
     @Override
     public void withdrawPlan(UUID groupId) {
         activeExecutions.remove(executions.remove(groupId));
+    }
+
+    @Override
+    public List<RegionHosts.Host> listRegionHosts() {
+        return hosts.get();
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
+import dev.custody.model.DriverType;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
@@ -23,6 +24,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryState;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Reprotection;
 import dev.custody.model.Stall;
@@ -227,6 +229,12 @@ final class FakeRegion implements Region, GroupClient {
                 groups.size(),
                 groups.size(),
                 List.of("postgres")));
+    }
+
+    @Override
+    public List<RegionHosts.Host> listHosts() {
+        return List.of(new RegionHosts.Host(
+                "north-1", true, true, Map.of("postgres", DriverType.PROCESS, "vm", DriverType.QEMU)));
     }
 
     @Override

@@ -85,7 +85,16 @@ final class TestRegion implements Closeable {
                 regionName,
                 new MemberSelector(ensemble.getEnsemble(), nodeName),
                 () -> new NodeRegistration(
-                        nodeName, null, storage, address, address, address, address, capacityBytes, List.of()),
+                        nodeName,
+                        null,
+                        storage,
+                        address,
+                        address,
+                        address,
+                        address,
+                        capacityBytes,
+                        List.of(),
+                        List.of()),
                 () -> CAPACITY_BYTES,
                 failures::add);
         nodes.add(node);

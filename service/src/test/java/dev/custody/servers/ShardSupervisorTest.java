@@ -464,7 +464,8 @@ class ShardSupervisorTest {
             previousLoop.kill();
         }
         var network = fabric.attachNode(new NodeId(node, scheduler.getRandom().nextLong()), loop, NODES);
-        var supervisor = new ShardSupervisor(loop, network, "north", Shards.getShardIndex(GROUP_ID), drivers.get(node));
+        var supervisor = new ShardSupervisor(
+                loop, network, "north", Shards.getShardIndex(GROUP_ID), drivers.get(node), List::of);
         supervisor.start();
         supervisors.put(node, supervisor);
     }

@@ -133,6 +133,7 @@ final class ReleasedBackupFiguresTest {
                 0,
                 0,
                 List.of(),
+                null,
                 List.of(),
                 new BranchReport(false, List.of(), offer, null, BackupUsage.NONE, false, null),
                 List.of(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The result of a command that starts servers in south, with the production supervisor there. */
@@ -38,11 +40,11 @@ class ServerResultsTest {
     @ParameterizedTest
     @EnumSource(names = {"TAKEOVER", "FAILOVER", "START_DRILL"})
     void failsAndNamesTheServerThatCannotStart(JobAction action) {
-        CommandResult result = runCommand(action, "absent");
+        CommandResult result = runCommand(action, SimulatedHost.FAILING_DRIVER_NAME);
 
         assertThat(result.outcome()).isEqualTo(Outcome.FAILED);
         assertThat(result.reason()).isEqualTo(RefusalReason.SERVERS_NOT_RUNNING);
-        assertThat(result.message()).endsWith("not running: db on south-2: failed (unknown driver=absent)");
+        assertThat(result.message()).endsWith("not running: db on south-2: failed (unknown driver=failing)");
         assertThat(listConditions(action)).map(ServerCondition::state).containsExactly(ServerCondition.State.FAILED);
         pair.scheduler.runFor(Duration.ofSeconds(3));
         assertThat((action == JobAction.FAILOVER ? pair.north : pair.south)
@@ -53,12 +55,50 @@ class ServerResultsTest {
                 .containsExactly("request", "ann", "failed", "servers_not_running: " + result.message());
     }
 
+    /** The spec bypasses the API's check, as one that is applied during a cut does, and has not reached south yet. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        absent | south-2 | cpus | false | it has driver absent
+        vm     | south-9 | cpus | false | the region has no such node
+        vm     | south-2 | cpu  | false | parameter "cpu" is unknown
+        vm     | south-2 | cpus | true  | the node is down
+        """)
+    void refusesFailoverAndItsDryRunIfTheTargetCannotStartAServer(
+            String driverName, String hostName, String parameterName, boolean isHostDown, String expectedCause) {
+        if (isHostDown) {
+            pair.south.region().listNodes().stream()
+                    .filter(node -> node.getName().equals(hostName))
+                    .forEach(SimulatedNode::crash);
+            pair.scheduler.runFor(Duration.ofSeconds(30));
+        }
+        applyServer(driverName, hostName, Map.of(parameterName, "2"));
+
+        for (boolean dryRun : List.of(true, false)) {
+            var status = pair.north.awaitStatus(GROUP_NAME);
+            var attempt = new GroupRequest.Attempt(
+                    "request", 1, status.term(), status.epoch(), status.requestRecordCount(), "ann", dryRun);
+            CommandResult result = pair.north
+                    .awaitReply(GROUP_NAME, new GroupRequest.Change(attempt, JobAction.FAILOVER, JobTarget.NONE))
+                    .result();
+
+            assertThat(result.reason()).isEqualTo(RefusalReason.SERVER_CANNOT_START);
+            assertThat(result.message()).contains("server db", hostName, expectedCause);
+        }
+        assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    private ServerSpec applyServer(String driverName, String hostName, Map<String, String> parameters) {
+        GroupSpec current = pair.north.awaitDetail(GROUP_NAME).spec();
+        var server = new ServerSpec("db", 1, driverName, parameters, Map.of("south", hostName), current.listDisks());
+        pair.north.awaitReply(
+                GROUP_NAME,
+                new GroupRequest.ApplySpec(Deployment.replaceServers(current, List.of(server), null), false));
+        return server;
+    }
+
     private CommandResult runCommand(JobAction action, String driverName) {
         pair.restartRegion(pair.south, _ -> {});
-        GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
-        var server = new ServerSpec("db", 1, driverName, Map.of(), Map.of("south", "south-2"), spec.listDisks());
-        pair.north.awaitReply(
-                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+        ServerSpec server = applyServer(driverName, "south-2", Map.of());
         pair.awaitStatus(
                 pair.south,
                 _ -> pair.south.awaitDetail(GROUP_NAME).spec().servers().contains(server));

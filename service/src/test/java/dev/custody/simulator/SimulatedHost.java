@@ -19,6 +19,9 @@ import java.util.Set;
 /** The driver of one node, for the production supervisor. Its instances outlive the node, and write until they exit. */
 final class SimulatedHost implements ServerDriver {
     static final String DRIVER_NAME = "appender";
+    /** Nodes register this driver, and every start with it fails. */
+    static final String FAILING_DRIVER_NAME = "failing";
+
     private static final Duration STOP_GRACE = Duration.ofSeconds(4);
 
     boolean ignoresStop;
@@ -45,7 +48,8 @@ final class SimulatedHost implements ServerDriver {
                     network,
                     site.region().getName(),
                     shardIndex,
-                    hosts.get(network.getLocalNode().name()));
+                    hosts.get(network.getLocalNode().name()),
+                    site.region()::listHosts);
             supervisor.start();
             return supervisor;
         });

@@ -7,8 +7,10 @@ import dev.custody.group.primary.ShardContext;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.DriverType;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.node.NodeMessages;
 import dev.custody.simulation.CatalogStore;
@@ -21,7 +23,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -47,7 +51,7 @@ final class SimulatedRegion {
     private SimulatedNode.NodeProcess controller;
     private Duration auditDelay = AUDIT_DELAY;
     private BiFunction<SimulatedEventLoop, Network, ServerSupervisor> supervisorFactory =
-            (loop, _) -> new SimulatedServers(loop);
+            (loop, _) -> new SimulatedServers(loop, this::listHosts);
 
     SimulatedRegion(Scheduler scheduler, RegionPair pair, NetworkFabric link) {
         this.scheduler = scheduler;
@@ -93,6 +97,21 @@ final class SimulatedRegion {
         List<String> replicas = new ArrayList<>(listNodeNames());
         Collections.shuffle(replicas, scheduler.getRandom());
         catalog.createPlacement(groupName, replicas);
+    }
+
+    List<RegionHosts.Host> listHosts() {
+        Map<String, DriverType> driverTypes = new TreeMap<>(Map.of(
+                "process",
+                DriverType.PROCESS,
+                SimulatedHost.DRIVER_NAME,
+                DriverType.PROCESS,
+                SimulatedHost.FAILING_DRIVER_NAME,
+                DriverType.PROCESS,
+                "vm",
+                DriverType.QEMU));
+        return listNodes().stream()
+                .map(node -> new RegionHosts.Host(node.getName(), true, node.isAlive(), driverTypes))
+                .toList();
     }
 
     /** Applies to each node from its next start. */

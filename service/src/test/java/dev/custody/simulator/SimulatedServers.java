@@ -2,6 +2,7 @@ package dev.custody.simulator;
 
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.primary.StopResult;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
@@ -9,9 +10,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Servers that take a random time to stop, which opens the interval between a point of no return and its seal. */
-record SimulatedServers(EventLoop loop) implements ServerSupervisor {
+record SimulatedServers(EventLoop loop, Supplier<List<RegionHosts.Host>> hosts) implements ServerSupervisor {
     /** A server with this driver is reported as not stopped. */
     static final String UNRESPONSIVE_DRIVER = "unresponsive";
 
@@ -30,6 +32,11 @@ record SimulatedServers(EventLoop loop) implements ServerSupervisor {
 
     @Override
     public void withdrawPlan(UUID groupId) {}
+
+    @Override
+    public List<RegionHosts.Host> listRegionHosts() {
+        return hosts.get();
+    }
 
     @Override
     public boolean hasHosts(UUID groupId) {

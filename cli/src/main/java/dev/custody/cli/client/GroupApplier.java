@@ -149,8 +149,9 @@ public final class GroupApplier {
         responses.responses().forEach((regionName, response) -> {
             for (ApplyResult.GroupChange change : response.results()) {
                 List<Result> results = resultsByGroup.computeIfAbsent(change.group(), _ -> new ArrayList<>());
-                // Both regions check the drivers, whichever is active.
-                boolean isRepeated = change.reason() == RefusalReason.UNKNOWN_DRIVER
+                // Both regions check the servers, whichever is active.
+                boolean isRepeated = (change.reason() == RefusalReason.UNKNOWN_DRIVER
+                                || change.reason() == RefusalReason.SERVER_CANNOT_START)
                         && results.stream().anyMatch(result -> result.reason() == change.reason());
                 boolean isDuplicate =
                         duplicatesByRegion.getOrDefault(regionName, Set.of()).contains(change.group());

@@ -19,6 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,28 @@ class VirtualMachineIT {
         assertThat(console).content().doesNotContain("write failed", "I/O error");
     }
 
+    /** The names of the further disks share their first 20 characters. */
+    @Test
+    void bootsWithMoreDisksThanTheRootBusHoldsAndGivesEachItsOwnSerial() throws Exception {
+        importDisks();
+        applyGroup(
+                "driver: vm,",
+                IntStream.rangeClosed(1, 30)
+                        .mapToObj(number -> ", {name: postgres-tablespace-%d, size: 1MiB}".formatted(number))
+                        .collect(Collectors.joining()));
+        ManagedProcess machine = listMachines(NORTH).getFirst();
+
+        waitForOrders(machine.workingDirectory().resolve("db.console"), 1);
+        String commandLine = Files.readString(Path.of("/proc/" + machine.pid() + "/cmdline"));
+        assertThat(Pattern.compile("serial=([^,]{1,20}),")
+                        .matcher(commandLine)
+                        .results()
+                        .map(match -> match.group(1)))
+                .hasSize(32)
+                .doesNotHaveDuplicates()
+                .startsWith("system", "data", "postgres-tablespace-");
+    }
+
     private ManagedProcess startMachine() throws IOException, InterruptedException {
         importDisks();
         applyGroup("driver: vm, parameters: {memory: 128MiB, cpus: '1'},");
@@ -151,10 +175,14 @@ class VirtualMachineIT {
     }
 
     private void applyGroup(String driverSettings) throws IOException {
+        applyGroup(driverSettings, "");
+    }
+
+    private void applyGroup(String driverSettings, String furtherDisks) throws IOException {
         Path file = cluster.writeGroupFile("""
                 groups: [{name: orders, active_region: north, servers: [{name: db, %s hosts: {north: %s},
-                  disks: [{name: system, size: 64MiB}, {name: data, size: 64MiB}]}]}]
-                """.formatted(driverSettings, HOST));
+                  disks: [{name: system, size: 64MiB}, {name: data, size: 64MiB}%s]}]}]
+                """.formatted(driverSettings, HOST, furtherDisks));
         cluster.runCustody("group", "apply", "-f", file.toString()).assertSuccess();
         // A running guest keeps the lag above 0. The snapshot with this spec also holds every earlier write.
         var client = cluster.getLocalCluster().createClient();

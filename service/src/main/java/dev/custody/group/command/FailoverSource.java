@@ -55,6 +55,7 @@ public final class FailoverSource {
                     || run.refuseIfPresent(checkPeer(report != null), null)
                     || run.refuseIfPresent(checkBacklog(), null)
                     || run.refuseIfPresent(checkDeltaBase(requireNonNull(report), snapshotIdsAtQuery), null)
+                    || run.refuseIfPresent(checkPeerHosts(requireNonNull(report)), null)
                     || run.refuseIfPresent(force ? null : checkPeerClients(requireNonNull(report)), null)) {
                 return;
             }
@@ -64,7 +65,7 @@ public final class FailoverSource {
                                 "would fail over to " + context.getRegions().peerRegion(), getEpoch()),
                         GroupCommand.CloseAttempt::new);
             } else {
-                context.publish(() -> stopServers(run));
+                context.publish(() -> stopServers(run, requireNonNull(report)));
             }
         });
     }
@@ -85,7 +86,7 @@ public final class FailoverSource {
         context.propose(new GroupCommand.CloseAttempt(entry.withResult(result, nowMillis)));
     }
 
-    private void stopServers(AttemptRun run) {
+    private void stopServers(AttemptRun run, PeerReport report) {
         long startMillis = context.getLoop().getMonotonicMillis();
         servers.stopServers(run, unstoppedServers -> {
             // A refusal now restarts the servers, which is better than a release that the peer cannot follow.
@@ -93,6 +94,10 @@ public final class FailoverSource {
                     .checkUnflaggedOwnership(run.attempt().expectedEpoch());
             if (refusal == null) {
                 refusal = checkPeer(mirror.isPeerReachable());
+            }
+            if (refusal == null) {
+                // A spec may have been applied during the stop.
+                refusal = checkPeerHosts(report);
             }
             if (!run.answerIfClosed()
                     && !run.refuseIfPresent(servers.addStopEffects(run, refusal, unstoppedServers), null)) {
@@ -132,6 +137,18 @@ public final class FailoverSource {
                 ? null
                 : UnmanagedClientCheck.refuseUnguardedWriters(
                         context, String.join(", ", report.unguardedWriters()), "{peer}");
+    }
+
+    private @Nullable Refusal checkPeerHosts(PeerReport report) {
+        if (report.hosts() == null) {
+            return refuse(
+                    RefusalReason.NOT_PROTECTED,
+                    "{peer} is not the standby of {local}. Next: custody group show {group}");
+        }
+        return new ServerCheck(report.hosts())
+                .checkFailoverTarget(
+                        requireNonNull(context.getProposed().getChain().getLayout())
+                                .spec());
     }
 
     private @Nullable Refusal checkBacklog() {

@@ -100,7 +100,7 @@ public final class GroupMirror {
                 localReport::buildReport,
                 this::getPeerLogIndex);
         this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers, budget);
-        this.responder = new QueryResponder(context, link, sender, localReport::buildReport);
+        this.responder = new QueryResponder(context, link, sender, localReport);
         this.receiver = new DeltaReceiver(context, channel, transfers, scans, budget, reserveLocks);
         this.copyQueue = new CopyQueue(context, channel, transfers, budget);
         this.branch = new BranchLifecycle(context, channel, budget);

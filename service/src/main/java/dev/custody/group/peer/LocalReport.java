@@ -72,6 +72,11 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
     }
 
     PeerReport buildReport() {
+        return buildReport(false);
+    }
+
+    /** The list of hosts grows with the region, so only the answer to a command has it. */
+    PeerReport buildReport(boolean includesHosts) {
         GroupState state = context.getCommitted();
         DeltaReceiver receiver = mirror.getReceiver();
         SnapshotChain destination = state.findDeltaDestination();
@@ -91,6 +96,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 mirror.getSender().estimateDataBytes(mirrored.layerId()),
                 mirror.getSender().estimateDataBytes(Layers.EMPTY),
                 servers.listServersNotRunning(),
+                includesHosts && state.getCustody().current().isStandby() ? servers.describeHosts() : null,
                 context.listKeptBackupIds(),
                 new BranchReport(
                         receiver.canBranchGrow(state),

@@ -7,7 +7,6 @@ import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.QueryReceipt;
 import dev.custody.mirror.PeerReport;
 import dev.custody.transport.Network;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Answers the peer's custody queries with a report of committed state. */
@@ -21,18 +20,18 @@ final class QueryResponder {
     private final PrimaryContext context;
     private final Network link;
     private final DeltaSender sender;
-    private final Supplier<PeerReport> buildReport;
+    private final LocalReport localReport;
     private int unansweredQueryCount;
     private long lastRoutineQueryId;
     private long lastFreshQueryId;
     private long lastFreshQueryMillis;
     private boolean isInterimAnswerPending;
 
-    QueryResponder(PrimaryContext context, Network link, DeltaSender sender, Supplier<PeerReport> buildReport) {
+    QueryResponder(PrimaryContext context, Network link, DeltaSender sender, LocalReport localReport) {
         this.context = context;
         this.link = link;
         this.sender = sender;
-        this.buildReport = buildReport;
+        this.localReport = localReport;
     }
 
     void answerQuery(String peerNode, CustodyQuery query) {
@@ -63,7 +62,7 @@ final class QueryResponder {
             isInterimAnswerPending = true;
             context.getLog().runUnderLease(() -> {
                 isInterimAnswerPending = false;
-                link.send(peerNode, new CustodyAnswer(context.getGroupId(), 0, buildReport.get()));
+                link.send(peerNode, new CustodyAnswer(context.getGroupId(), 0, localReport.buildReport()));
             });
         }
     }
@@ -72,7 +71,8 @@ final class QueryResponder {
             String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount, boolean wasAnswerLost) {
         Runnable answer = () -> {
             unansweredQueryCount--;
-            var message = new CustodyAnswer(query.groupId(), query.queryId(), applyCount.apply(buildReport.get()));
+            var message = new CustodyAnswer(
+                    query.groupId(), query.queryId(), applyCount.apply(localReport.buildReport(query.confirmTerm())));
             link.send(peerNode, message);
             if (wasAnswerLost) {
                 // The peer's followers forward it, in case only the path to its primary is broken.

@@ -5,6 +5,7 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.ServerSupervisor.Goal;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import java.util.ArrayList;
@@ -115,6 +116,10 @@ public final class ServerControl {
                                 server.name(), server.host(), ServerCondition.State.PENDING, "waiting to be started")
                         : server)
                 .toList();
+    }
+
+    public RegionHosts describeHosts() {
+        return new RegionHosts(context.getRegions().localRegion(), context.getHomeNode(), supervisor.listRegionHosts());
     }
 
     public boolean hasManagedServers() {

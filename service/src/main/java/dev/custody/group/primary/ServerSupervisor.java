@@ -1,6 +1,7 @@
 package dev.custody.group.primary;
 
 import dev.custody.group.state.DiskOwners;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import java.util.List;
@@ -81,6 +82,8 @@ public interface ServerSupervisor {
 
     /** Forgets the group's plan and leaves its servers alone: this node is no longer the primary. */
     void withdrawPlan(UUID groupId);
+
+    List<RegionHosts.Host> listRegionHosts();
 
     /** Returns whether the plan has a host that runs, or may run, one of the group's servers. */
     boolean hasHosts(UUID groupId);

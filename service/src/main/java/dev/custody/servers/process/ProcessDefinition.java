@@ -1,5 +1,6 @@
 package dev.custody.servers.process;
 
+import dev.custody.model.DriverType;
 import java.time.Duration;
 import java.util.List;
 
@@ -9,25 +10,7 @@ import java.util.List;
  * @param command the program and its arguments, executed without a shell
  * @param stopGrace the time between the request to stop and SIGKILL
  */
-public record ProcessDefinition(Type type, List<String> command, Duration stopGrace) {
-    /** How a server learns of its disks, and is asked to stop. */
-    public enum Type {
-        /** Environment variables, and SIGTERM. */
-        PROCESS(Duration.ofSeconds(10)),
-        /** Arguments that are appended to the command, and the guest's power button. */
-        QEMU(Duration.ofSeconds(90));
-
-        private final Duration defaultStopGrace;
-
-        Type(Duration defaultStopGrace) {
-            this.defaultStopGrace = defaultStopGrace;
-        }
-
-        public Duration getDefaultStopGrace() {
-            return defaultStopGrace;
-        }
-    }
-
+public record ProcessDefinition(DriverType type, List<String> command, Duration stopGrace) {
     public ProcessDefinition {
         if (command.isEmpty()) {
             throw new IllegalArgumentException("a driver's command must not be empty");

@@ -1,5 +1,6 @@
 package dev.custody.servers.process;
 
+import dev.custody.model.DriverType;
 import dev.custody.model.ServerSpec;
 import dev.custody.security.NbdUrls;
 import dev.custody.servers.ServerDriver;
@@ -104,7 +105,7 @@ public final class ProcessDriver implements ServerDriver {
     /** Calls {@code bind} with the path of the gateway's Unix socket, if a new or adopted machine may need it. */
     public void bindGatewaySocket(Consumer<Path> bind) throws IOException {
         boolean hasQemuDriver =
-                definitions.values().stream().anyMatch(definition -> definition.type() == ProcessDefinition.Type.QEMU);
+                definitions.values().stream().anyMatch(definition -> definition.type() == DriverType.QEMU);
         if ((hasQemuDriver && NbdUrls.findTlsDirectory(URI.create(gatewayUrl)) != null)
                 || gatewaySocket.hasDirectory()) {
             gatewaySocket.bindSocket(bind);
@@ -126,7 +127,7 @@ public final class ProcessDriver implements ServerDriver {
     public Duration getStopGrace(String driverName) {
         ProcessDefinition definition = definitions.get(driverName);
         return definition == null
-                ? adoptedStopGraces.getOrDefault(driverName, ProcessDefinition.Type.QEMU.getDefaultStopGrace())
+                ? adoptedStopGraces.getOrDefault(driverName, DriverType.QEMU.getDefaultStopGrace())
                 : definition.stopGrace();
     }
 
@@ -213,7 +214,7 @@ public final class ProcessDriver implements ServerDriver {
 
     private boolean hasQemuDefinition(ServerInstance instance) {
         ProcessDefinition definition = definitions.get(instance.driverName());
-        return definition != null && definition.type() == ProcessDefinition.Type.QEMU;
+        return definition != null && definition.type() == DriverType.QEMU;
     }
 
     private State inspectMachine(ServerInstance instance, QemuMonitor monitor) throws IOException {
@@ -281,7 +282,7 @@ public final class ProcessDriver implements ServerDriver {
                     .formatted(instance.driverName(), new TreeSet<>(definitions.keySet())));
         }
         List<String> command = new ArrayList<>(definition.command());
-        if (definition.type() == ProcessDefinition.Type.QEMU) {
+        if (definition.type() == DriverType.QEMU) {
             command.addAll(QemuArguments.createArguments(
                     instance,
                     server,

@@ -2,9 +2,8 @@ package dev.custody.servers.process;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.custody.model.DiskSpec;
+import dev.custody.model.MachineSpec;
 import dev.custody.model.ServerSpec;
-import dev.custody.model.Units;
 import dev.custody.security.NbdUrls;
 import dev.custody.servers.ServerInstance;
 import java.net.URI;
@@ -12,17 +11,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** The arguments that give a QEMU virtual machine its disks, size, console and monitors. */
 final class QemuArguments {
     /** Guests treat an I/O error as permanent, so requests wait through any restart of the gateway. */
     private static final Duration RECONNECT_TIMEOUT = Duration.ofDays(365);
 
-    private static final Pattern CPU_COUNT = Pattern.compile("[1-9][0-9]{0,3}");
+    /** The free slots of the root PCI bus, beside a display and one network card. */
+    private static final int MAX_ROOT_BUS_DISK_COUNT = 28;
 
-    /** The limit of a virtio disk's serial number. */
-    private static final int MAX_SERIAL_LENGTH = 20;
+    private static final int DISKS_PER_BRIDGE = 30;
 
     private QemuArguments() {}
 
@@ -42,35 +40,41 @@ final class QemuArguments {
                 "file,id=custody-console,append=on,path=%s.console".formatted(instance.serverName()),
                 "-serial",
                 "chardev:custody-console"));
-        server.parameters().forEach((name, value) -> arguments.addAll(convertParameter(name, value)));
-        for (int diskIndex = 0; diskIndex < server.disks().size(); diskIndex++) {
-            DiskSpec disk = server.disks().get(diskIndex);
+        MachineSpec machine = MachineSpec.parseServer(server);
+        if (machine.memoryMebibytes() != null) {
+            arguments.addAll(List.of("-m", machine.memoryMebibytes() + "M"));
+        }
+        if (machine.cpuCount() != null) {
+            arguments.addAll(List.of("-smp", machine.cpuCount().toString()));
+        }
+        List<String> diskNames = server.listDiskNames();
+        boolean usesBridges = diskNames.size() > MAX_ROOT_BUS_DISK_COUNT;
+        for (int diskIndex = 0; diskIndex < diskNames.size(); diskIndex++) {
+            String diskName = diskNames.get(diskIndex);
             String nodeName = "custody-disk-" + diskIndex;
-            ObjectNode blockDevice = describeExport(gateway, gatewaySocket, instance.formatExportName(disk.name()))
+            ObjectNode blockDevice = describeExport(gateway, gatewaySocket, instance.formatExportName(diskName))
                     .put("node-name", nodeName);
-
-            String serial = disk.name()
-                    .substring(0, Math.min(MAX_SERIAL_LENGTH, disk.name().length()));
-            arguments.addAll(List.of(
-                    "-blockdev",
-                    blockDevice.toString(),
-                    "-device",
-                    "virtio-blk-pci,drive=%s,serial=%s,bootindex=%d".formatted(nodeName, serial, diskIndex)));
+            // QEMU gives bootindex 0 to the image of a -kernel option.
+            String device = "virtio-blk-pci,drive=%s,serial=%s,bootindex=%d"
+                    .formatted(nodeName, machine.serialsByDisk().get(diskName), diskIndex + 1);
+            arguments.addAll(List.of("-blockdev", blockDevice.toString()));
+            arguments.addAll(usesBridges ? createBridgedDevice(device, diskIndex) : List.of("-device", device));
         }
         return arguments;
     }
 
-    /** Parameters come through the API, so only these two reach the command line, as numbers. */
-    private static List<String> convertParameter(String name, String value) {
-        if (name.equals("memory")) {
-            return List.of("-m", (Units.parseBytes(value) >> 20) + "M");
-        }
-        if (name.equals("cpus") && CPU_COUNT.matcher(value).matches()) {
-            return List.of("-smp", value);
-        }
-        throw new IllegalArgumentException(
-                "parameter %s=\"%s\" is invalid for a qemu driver, which accepts memory (a size) and cpus (a count)"
-                        .formatted(name, value));
+    /** A bridge precedes its first disk. Its slot 0 is reserved for the hot-plug controller. */
+    private static List<String> createBridgedDevice(String device, int diskIndex) {
+        int bridgeNumber = diskIndex / DISKS_PER_BRIDGE + 1;
+        int slot = diskIndex % DISKS_PER_BRIDGE + 1;
+        String bridgedDevice = "%s,bus=custody-bridge-%d,addr=0x%x".formatted(device, bridgeNumber, slot);
+        return slot == 1
+                ? List.of(
+                        "-device",
+                        "pci-bridge,id=custody-bridge-%1$d,chassis_nr=%1$d".formatted(bridgeNumber),
+                        "-device",
+                        bridgedDevice)
+                : List.of("-device", bridgedDevice);
     }
 
     /** QEMU keeps the credentials with which it started, so over TLS it could not reconnect after a rotation or expiry. */

@@ -7,7 +7,6 @@ import dev.custody.servers.ServerInstance;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -24,11 +23,6 @@ public final class ServerEnvironment {
 
     public static String getDiskUrlVariable(int diskIndex) {
         return "CUSTODY_DISK_" + diskIndex + "_URL";
-    }
-
-    /** Parameters come through the API. The prefix keeps them from setting a variable such as LD_PRELOAD. */
-    static String getParameterVariable(String parameterName) {
-        return "CUSTODY_PARAMETER_" + parameterName.toUpperCase(Locale.ROOT).replaceAll("[^A-Z0-9]", "_");
     }
 
     static Map<String, String> createVariables(
@@ -53,12 +47,7 @@ public final class ServerEnvironment {
                     getDiskUrlVariable(diskIndex),
                     NbdUrls.formatExportUrl(gateway, instance.formatExportName(diskName)));
         }
-        server.parameters().forEach((name, value) -> {
-            String variable = getParameterVariable(name);
-            if (variables.put(variable, value) != null) {
-                throw new IllegalArgumentException("two parameters map to the variable " + variable);
-            }
-        });
+        variables.putAll(server.mapParametersToVariables());
         return variables;
     }
 }

@@ -284,7 +284,8 @@ class EmbeddedMemberTest extends EnsembleFixture {
         try (var node = new ZooKeeperRegion(
                 "north",
                 new MemberSelector(ensemble.getEnsemble(), orderingName),
-                () -> new NodeRegistration(orderingName, null, true, address, address, address, address, 1, List.of()),
+                () -> new NodeRegistration(
+                        orderingName, null, true, address, address, address, address, 1, List.of(), List.of()),
                 () -> 1,
                 _ -> {})) {
             node.connect();

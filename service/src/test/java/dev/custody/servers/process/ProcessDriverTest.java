@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.custody.model.DiskSpec;
+import dev.custody.model.DriverType;
 import dev.custody.model.ServerSpec;
 import dev.custody.servers.DirectiveVersion;
 import dev.custody.servers.ServerDriver.State;
@@ -330,7 +331,7 @@ class ProcessDriverTest {
     @ValueSource(booleans = {false, true})
     void sendsPowerSignalToMachineAfterItsDriverWasRemoved(boolean wipesDataDirectory) throws IOException {
         var definition = new ProcessDefinition(
-                ProcessDefinition.Type.QEMU,
+                DriverType.QEMU,
                 List.of("qemu-system-x86_64", "-nodefaults", "-trace", "qemu_system_powerdown_request"),
                 Duration.ofMinutes(7));
         ProcessDriver startingDriver =
@@ -386,7 +387,7 @@ class ProcessDriverTest {
     }
 
     private ProcessDriver openDriver(String... command) throws IOException {
-        var definition = new ProcessDefinition(ProcessDefinition.Type.PROCESS, List.of(command), Duration.ofSeconds(1));
+        var definition = new ProcessDefinition(DriverType.PROCESS, List.of(command), Duration.ofSeconds(1));
         return ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", Map.of("test", definition));
     }
 
