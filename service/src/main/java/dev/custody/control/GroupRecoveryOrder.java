@@ -1,24 +1,27 @@
 package dev.custody.control;
 
 import dev.custody.control.Maintenance.GroupRecoveryResult;
+import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import dev.custody.replication.CopyReport;
 import dev.custody.replication.GroupRecovery;
 import dev.custody.replication.GroupRecovery.Plan;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one {@code group recover}: asks the nodes about all its groups at once, and stores each accepted plan. */
+/** Runs one {@code group recover}: asks the nodes about all its groups at once, stores each accepted plan, and waits for the groups to resume. */
 record GroupRecoveryOrder(
         CuratorFramework curator,
         RegionCaches caches,
@@ -29,6 +32,10 @@ record GroupRecoveryOrder(
         boolean dryRun,
         Supplier<@Nullable Integer> checkChange) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupRecoveryOrder.class);
+    private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final String STALL_MESSAGE =
+            "the recovery is stored, but the group accepts no writes yet, because it needs two running replicas with current copies; see `custody status`. Once it has them, ";
 
     private record Attempt(
             String groupName, long term, GroupRecovery recovery, CompletableFuture<Map<String, CopyReport>> reports) {}
@@ -53,6 +60,18 @@ record GroupRecoveryOrder(
                 }
             }
         }
+        if (!dryRun) {
+            List<String> storedNames = results.values().stream()
+                    .filter(result -> result.outcome() == Outcome.DONE)
+                    .map(GroupRecoveryResult::group)
+                    .toList();
+            for (String name : awaitResumption(storedNames)) {
+                results.computeIfPresent(
+                        name,
+                        (_, result) -> new GroupRecoveryResult(
+                                name, Outcome.RUNNING, result.risksDataLoss(), STALL_MESSAGE + result.message()));
+            }
+        }
         return groupNames.stream()
                 .filter(results::containsKey)
                 .map(results::get)
@@ -61,6 +80,38 @@ record GroupRecoveryOrder(
 
     static String describeChangedRisk(String message) {
         return "the risk has changed since it was confirmed; repeat the command to confirm this one: " + message;
+    }
+
+    /** Returns the groups that accept no writes once none has resumed for {@link #RESUME_TIMEOUT}. */
+    private List<String> awaitResumption(List<String> groupNames) {
+        List<String> stalledNames = new ArrayList<>(groupNames);
+        long deadlineNanos = System.nanoTime() + RESUME_TIMEOUT.toNanos();
+        while (!stalledNames.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            if (stalledNames.removeAll(listWritableGroups(stalledNames))) {
+                deadlineNanos = System.nanoTime() + RESUME_TIMEOUT.toNanos();
+            }
+        }
+        return stalledNames;
+    }
+
+    private Set<String> listWritableGroups(List<String> groupNames) {
+        StoreClient.awaitResult(caches.placements().synchronizeValues());
+        Map<String, CompletableFuture<Map<String, CopyReport>>> surveys = new HashMap<>();
+        for (String groupName : groupNames) {
+            Placement placement = caches.placements().getValues().get(groupName);
+            if (placement != null) {
+                surveys.put(
+                        groupName,
+                        surveyor.surveyCopies(
+                                placement,
+                                placement.inSync().stream().map(NodeId::name).toList()));
+            }
+        }
+        surveys.values()
+                .removeIf(survey -> survey.join().values().stream()
+                        .noneMatch(copy -> copy.log().acceptsWrites()));
+        return surveys.keySet();
     }
 
     private Plan planRecovery(Attempt attempt) {

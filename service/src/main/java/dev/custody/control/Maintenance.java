@@ -16,7 +16,7 @@ public interface Maintenance {
     /** {@code replicaCount} counts the groups that the node holds or is assigned. */
     record NodeChange(String node, boolean draining, int replicaCount, String message) {}
 
-    /** {@code outcome} is done or refused, and {@code message} says what could be lost. */
+    /** {@code outcome} is done, refused, or running until the group accepts writes, and {@code message} says what could be lost. */
     record GroupRecoveryResult(String group, Outcome outcome, boolean risksDataLoss, String message) {}
 
     /** {@code lostMembers} are the ZooKeeper members that do not answer, and {@code message} says what could be lost. */

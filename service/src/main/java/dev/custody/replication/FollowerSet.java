@@ -61,14 +61,36 @@ final class FollowerSet {
 
     /** Returns whether every in-sync member, this one included, is known to have a damaged or an empty copy. */
     boolean isEveryMemberDamaged() {
-        return primary.getCopy().isDamaged() && isEveryOtherMemberDamaged();
+        return primary.getCopy().isDamaged()
+                && listOtherMembersExcept(follower -> follower.isDamaged() || follower.isEmpty())
+                        .isEmpty();
     }
 
-    boolean isEveryOtherMemberDamaged() {
-        List<NodeId> members = new ArrayList<>(listFollowers(follower -> follower.isDamaged() || follower.isEmpty()));
-        members.add(context.localNode());
-        return Placements.listNames(members)
-                .containsAll(Placements.listNames(replica.getPlacement().inSync()));
+    /**
+     * Returns whether another in-sync member may reach the primary's applied index with an intact copy of its own. One that is
+     * damaged, beyond the retained log or kept never does, so waiting for it before its rebuild would be a deadlock.
+     */
+    boolean mayHaveIndependentCopy() {
+        return !replica.getPlacement()
+                .recovery()
+                .keptTerms()
+                .keySet()
+                .containsAll(listOtherMembersExcept(follower -> follower.isDamaged() || follower.needsCopy()));
+    }
+
+    private List<String> listOtherMembersExcept(Predicate<FollowerProgress> isExcluded) {
+        List<String> names =
+                new ArrayList<>(Placements.listNames(replica.getPlacement().inSync()));
+        names.remove(context.localNode().name());
+        names.removeAll(Placements.listNames(listFollowers(isExcluded)));
+        return names;
+    }
+
+    /** Counts the running in-sync members, this one included. */
+    int countLiveMembers() {
+        return 1
+                + listFollowers(follower -> replica.getPlacement().inSync().contains(follower.getNode()))
+                        .size();
     }
 
     /** Returns the highest index that is durable on every follower that commits wait for. */

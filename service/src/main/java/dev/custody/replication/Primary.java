@@ -216,9 +216,9 @@ final class Primary implements Role, ReplicatedLog {
         return confirmationRound;
     }
 
-    /** An image of a truncated base would count as intact, so it waits for the check while another member may be intact. */
+    /** An image of a truncated base would count as intact, so it waits for the check while another member can answer it. */
     boolean canStartExport() {
-        return !replica.getTailVerifier().isPending() || followers.isEveryOtherMemberDamaged();
+        return !replica.getTailVerifier().isPending() || !followers.mayHaveIndependentCopy();
     }
 
     ReplicaExport startExport() {
@@ -229,6 +229,14 @@ final class Primary implements Role, ReplicatedLog {
 
     boolean isServing() {
         return serving;
+    }
+
+    /** Returns whether a new entry would commit without a change to the in-sync set. */
+    boolean isWritable() {
+        Placement placement = replica.getPlacement();
+        return serving
+                && followers.countLiveMembers()
+                        >= Math.max(placement.inSync().size(), Placements.getMinInSyncCount(placement));
     }
 
     boolean isRequired(NodeId node) {

@@ -83,7 +83,8 @@ final class Replica {
                 lastPosition.term(),
                 lastPosition.index(),
                 copy.isComplete(),
-                copy.isDamaged());
+                copy.isDamaged(),
+                role instanceof Primary primary && primary.isWritable());
     }
 
     /**

@@ -172,7 +172,11 @@ public sealed interface ReplicationMessage extends Message {
     @Wire(19)
     record LeaseRevoked(@Wire(1) UUID groupId, @Wire(2) long term) implements ReplicaMessage {}
 
-    /** A restarted member's entry in the log comparison at one version of the placement. */
+    /**
+     * A restarted member's entry in the log comparison at one version of the placement.
+     *
+     * @param acceptsWrites the sender is the primary, and can commit
+     */
     @Wire(20)
     record LogReport(
             @Wire(1) UUID groupId,
@@ -181,7 +185,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(4) long lastTerm,
             @Wire(5) long lastIndex,
             @Wire(6) boolean complete,
-            @Wire(7) boolean damaged)
+            @Wire(7) boolean damaged,
+            @Wire(8) boolean acceptsWrites)
             implements ReplicaMessage {
         LogPosition getLastPosition() {
             return new LogPosition(lastTerm, lastIndex);

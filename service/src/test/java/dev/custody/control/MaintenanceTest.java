@@ -316,9 +316,10 @@ class MaintenanceTest {
         // The plan is already stored when the write arrives, as it is for a write that the client library retries.
         Maintenance maintenance = region.createMaintenance(node, (placement, nodeNames) -> {
             Map<String, CopyReport> reports = createReports(placement, nodeNames);
-            var plan = (GroupRecovery.Plan.Accepted)
-                    new GroupRecovery(placement, List.of(), lostNodes).planRecovery(reports, false);
-            storePlacement(node, plan.proposal());
+            if (new GroupRecovery(placement, List.of(), lostNodes).planRecovery(reports, false)
+                    instanceof GroupRecovery.Plan.Accepted plan) {
+                storePlacement(node, plan.proposal());
+            }
             return CompletableFuture.completedFuture(reports);
         });
 
@@ -391,6 +392,25 @@ class MaintenanceTest {
         assertThat(node.findPlacement(GROUP_NAME).inSync()).isEqualTo(led.inSync());
     }
 
+    @Test
+    void reportsRecoveryAsRunningWhileGroupAcceptsNoWrites() throws InterruptedException {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        Placement led = createLedGroup(node);
+        var log = new LogReport(led.groupId(), led.version(), 1, 1, 5, true, false, false);
+        Maintenance maintenance = region.createMaintenance(
+                node,
+                (_, nodeNames) -> CompletableFuture.completedFuture(nodeNames.stream()
+                        .collect(Collectors.toMap(
+                                Function.identity(), name -> new CopyReport(new NodeId(name, 2), log)))));
+
+        GroupRecoveryResult result = maintenance
+                .recoverGroups(List.of(GROUP_NAME), Set.of("n3"), false, null, false)
+                .getFirst();
+
+        assertThat(result.outcome()).isEqualTo(Outcome.RUNNING);
+        assertThat(result.message()).contains("accepts no writes yet");
+    }
+
     @ParameterizedTest
     @CsvSource({"false, REFUSED", "true, DONE"})
     void refusesConfirmedDataLossAfterIntactLostNodesHaveStartedAnotherTerm(boolean areDamaged, Outcome expectedOutcome)
@@ -400,7 +420,7 @@ class MaintenanceTest {
         Set<String> lostNodes = Set.of("n2", "n3");
         Maintenance maintenance = region.createMaintenance(node, (placement, nodeNames) -> {
             Map<String, CopyReport> reports = new HashMap<>(createReports(placement, nodeNames));
-            var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, areDamaged);
+            var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, areDamaged, false);
             lostNodes.forEach(name -> reports.put(name, new CopyReport(new NodeId(name, 2), log)));
             return CompletableFuture.completedFuture(reports);
         });
@@ -499,7 +519,7 @@ class MaintenanceTest {
             throws InterruptedException {
         ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
         Placement led = createLedGroup(node);
-        var log = new LogReport(led.groupId(), led.version(), 1, 1, 5, true, false);
+        var log = new LogReport(led.groupId(), led.version(), 1, 1, 5, true, false, false);
         Maintenance maintenance = region.createMaintenance(
                 node,
                 (_, nodeNames) -> nodeNames.stream().anyMatch(silentNames::contains)
@@ -700,7 +720,7 @@ class MaintenanceTest {
     }
 
     private static Map<String, CopyReport> createReports(Placement placement, List<String> nodeNames) {
-        var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, false);
+        var log = new LogReport(placement.groupId(), placement.version(), 1, 1, 5, true, false, true);
         return nodeNames.stream()
                 .collect(Collectors.toMap(Function.identity(), name -> new CopyReport(new NodeId(name, 2), log)));
     }

@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepairTest extends GroupFixture {
     private static final ByteBuffer UNREADABLE = ByteBuffer.allocate(0);
@@ -84,18 +86,19 @@ class RepairTest extends GroupFixture {
         region.commitWrites(groupId, 1);
     }
 
-    @Test
-    void imageWithUnreadableRangesReplacesNoOtherCopy() {
+    @ParameterizedTest
+    @CsvSource({"n4 n2 n3, n4 n2 n3 n1", "n1 n2 n4, n1 n2 n4 n3"})
+    void imageWithUnreadableRangesReplacesNoOtherCopy(String replicaNames, String expectedInSyncNames) {
         damageIndexes("n1", "n2", "n3");
         startNodes("n1", "n2", "n3");
         runForSeconds(20);
         var recorder = new MessageRecorder(region.getFabric());
 
         assertEquals("n1", getPlacement().primary().name());
-        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        region.getCatalog().setReplicas(groupId, List.of(replicaNames.split(" ")));
         runForSeconds(120);
 
-        assertEquals(List.of("n1", "n2", "n4", "n3"), listInSyncNames());
+        assertEquals(List.of(expectedInSyncNames.split(" ")), listInSyncNames());
         assertEquals(
                 1,
                 recorder.listMessages(CopyChunk.class).stream()

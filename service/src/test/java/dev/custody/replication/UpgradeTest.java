@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.engine.EarlierRelease;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,8 +17,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All three replicas start with a base of release 0.2.0. */
 class UpgradeTest extends GroupFixture {
+    private final Map<String, InMemoryVolume> outdatedVolumes = new HashMap<>();
+
     @BeforeEach
     void convertBases() {
+        region.listNodes()
+                .forEach(node ->
+                        outdatedVolumes.put(node.getName(), node.getVolume().copy()));
         region.commitWrites(groupId, 16);
         runForSeconds(120);
         cutPower("n1", "n2", "n3");
@@ -52,6 +59,17 @@ class UpgradeTest extends GroupFixture {
 
         startNodes("n1", "n2", "n3");
         runForSeconds(60);
+
+        assertGroupConvergesWith(19);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n2, true, n3", "n3, true, n1", "n1, true, n2", "n2, false, n3", "n1, false, n2"})
+    void resumesIfNoOtherMemberCanAnswerTheCheck(String secondName, boolean isSecondWiped, String outdatedName) {
+        region.getNode(secondName)
+                .replaceVolume(isSecondWiped ? new InMemoryVolume() : outdatedVolumes.get(secondName));
+        region.getNode(outdatedName).replaceVolume(outdatedVolumes.get(outdatedName));
+        startNodes("n1", "n2", "n3");
 
         assertGroupConvergesWith(19);
     }

@@ -67,9 +67,12 @@ final class GroupRecoverCommand extends MaintenanceCommand {
 
     private int printResults(GroupRecoveryView view) {
         output.printResult(view, () -> formatResults(view));
-        return view.results().stream().anyMatch(result -> result.outcome() == Outcome.REFUSED)
-                ? ExitCode.REFUSED
-                : ExitCode.DONE;
+        List<Outcome> outcomes =
+                view.results().stream().map(GroupRecoveryView.Result::outcome).toList();
+        if (outcomes.contains(Outcome.REFUSED)) {
+            return ExitCode.REFUSED;
+        }
+        return outcomes.contains(Outcome.RUNNING) ? ExitCode.INCOMPLETE : ExitCode.DONE;
     }
 
     private String formatResults(GroupRecoveryView view) {
