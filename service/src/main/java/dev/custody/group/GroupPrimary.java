@@ -169,7 +169,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             return;
         }
         Consumer<GroupReply> respond = reply -> {
-            if (reply.error() == DiskError.CORRUPT_DATA && context.isRepairExpected()) {
+            if (reply.error() == DiskError.REPAIR_PENDING) {
                 retryLater.run();
             } else {
                 finish.accept(new GroupMessage.Response(header.callId(), reply));

@@ -91,7 +91,7 @@ final class CommandExecutor {
             case OUT_OF_RANGE -> needsSpace ? Protocol.ENOSPC : Protocol.EINVAL;
             case NO_SPACE -> Protocol.ENOSPC;
             case NOT_ACTIVE, WRITER_FENCED, NOT_OWNER, STALE_ATTACHMENT -> Protocol.ESHUTDOWN;
-            case UNKNOWN_DISK, UNKNOWN_BACKUP, UNKNOWN_SNAPSHOT, CORRUPT_DATA -> Protocol.EIO;
+            case UNKNOWN_DISK, UNKNOWN_BACKUP, UNKNOWN_SNAPSHOT, CORRUPT_DATA, REPAIR_PENDING -> Protocol.EIO;
         };
         String message = "%s: offset=%s, length=%d, disk size=%d"
                 .formatted(error, Long.toUnsignedString(request.offset()), request.length(), disk.getSizeBytes());

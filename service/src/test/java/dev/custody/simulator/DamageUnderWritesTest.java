@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
+import dev.custody.replication.ReplicationMessage.AppendAck;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
@@ -17,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +70,38 @@ class DamageUnderWritesTest {
         flipLastBlock(pair.north.region().listNodes());
 
         assertThat(readLastBlockSlowly().error()).isEqualTo(DiskError.CORRUPT_DATA);
+    }
+
+    @Test
+    void completesPartialWriteOfRepairableBlockWhileAnotherBlockIsLost() {
+        flipLastBlock(pair.north.region().listNodes());
+        GroupReply.Attached disk = pair.north.awaitReply(
+                GROUP_NAME, new GroupRequest.Attach(GroupOracle.DISK_NAMES.getFirst(), null, null));
+        var lostRead = new GroupRequest.Read(disk.attachment(), (long) DAMAGED_ADDRESS * BLOCK_BYTES, 1);
+        assertThat(pair.north.awaitReply(GROUP_NAME, lostRead).error()).isEqualTo(DiskError.CORRUPT_DATA);
+        StoredBlocks.flipBlockOutsideLog(List.of(primary), Arrays.copyOfRange(content, BLOCK_BYTES, 2 * BLOCK_BYTES));
+
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.OpenWriter(disk.attachment(), 1, 1, disk.writerSessionId()));
+
+        // The first write stays uncommitted, which delays the reply to the second.
+        pair.north
+                .region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof ReplicationBatch batch
+                        && batch.messages().stream().anyMatch(AppendAck.class::isInstance));
+        GroupClient client = primary.getProcess().client();
+        UUID groupId = Names.deriveGroupId(GROUP_NAME);
+        var _ = client.call(
+                groupId, new GroupRequest.Write(disk.attachment(), 1, 1, 0, BLOCK_BYTES, null), Site.RECOVERY_TIMEOUT);
+        var reply = client.call(
+                groupId, new GroupRequest.Write(disk.attachment(), 1, 2, BLOCK_BYTES, 1, null), Site.RECOVERY_TIMEOUT);
+        pair.scheduler.runFor(Duration.ofMillis(100));
+        assertThat(pair.north.awaitReply(GROUP_NAME, lostRead).error()).isEqualTo(DiskError.CORRUPT_DATA);
+        assertThat(reply).isNotDone();
+        pair.north.region().getNetwork().setDropFilter(_ -> false);
+        pair.scheduler.runUntil("the write is answered", reply::isDone, Site.RECOVERY_TIMEOUT);
+
+        assertThat(reply.join().error()).isNull();
     }
 
     /** Each read of the block completes only after a writer has replaced all layers. */

@@ -294,7 +294,6 @@ public final class CloneRequests implements GapGuard {
                 // Without the lease, a successor may have finished the copy and released the backup.
                 context.getLog().runUnderLease(() -> {
                     if (blocks.isCurrent(origin)) {
-                        context.reportOriginError();
                         respond.accept(reply);
                     } else {
                         retryLater.run();

@@ -160,7 +160,7 @@ public final class Divergence {
                         state.getChain().getHeadLayerId(),
                         () -> respond.accept(
                                 new GroupReply.Diff(null, fork.snapshot().id(), comparison.listResults(), null)),
-                        () -> respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of(), null)));
+                        error -> respond.accept(new GroupReply.Diff(error, null, List.of(), null)));
             });
         });
     }
@@ -186,7 +186,8 @@ public final class Divergence {
                             .sum()));
             context.getLog().runAfterCommit(() -> isComparingBackup = false);
         };
-        Runnable retryAfterRepair = () -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
+        Consumer<DiskError> retryAfterRepair =
+                _ -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
         context.startScan(() -> {
             // A backup that is deleted and copied back has the same ID and other layers.
             isComparingBackup =
@@ -202,14 +203,14 @@ public final class Divergence {
                 && current.forkLayerId() == backup.forkLayerId();
     }
 
-    private boolean runStep(LayerComparison comparison, long layerId, Runnable onFinished, Runnable onCorruption) {
+    private boolean runStep(
+            LayerComparison comparison, long layerId, Runnable onFinished, Consumer<DiskError> onCorruption) {
         try {
             if (comparison.compareNextRanges(layerId)) {
                 return true;
             }
         } catch (CorruptDataException exception) {
-            context.reportCorruption(exception);
-            onCorruption.run();
+            onCorruption.accept(context.reportCorruption(exception));
             return false;
         }
         onFinished.run();

@@ -113,8 +113,7 @@ public final class SnapshotDigests {
             try {
                 digestNextBlocks(pinned.layerId(), layout.diskNames().indexOf(disk.name()));
             } catch (CorruptDataException exception) {
-                context.reportCorruption(exception);
-                return finish(DiskError.CORRUPT_DATA);
+                return finish(context.reportCorruption(exception));
             }
             return (offset < request.endOffset() && blockCount < MAX_DIGESTED_BLOCK_COUNT) || finish(null);
         }

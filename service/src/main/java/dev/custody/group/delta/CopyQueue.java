@@ -374,8 +374,7 @@ public final class CopyQueue {
     }
 
     private boolean reportDamage(CorruptDataException damage) {
-        context.reportCorruption(damage);
-        return context.isRepairExpected();
+        return context.getLog().reportDamage(damage);
     }
 
     private Precedence computePrecedence(BackupCopies.Outgoing copy) {

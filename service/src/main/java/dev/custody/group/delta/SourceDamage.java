@@ -32,8 +32,7 @@ final class SourceDamage {
 
     /** Reports damage in the delta to {@code targetLayerId}, and returns whether a repair is expected. */
     boolean reportDamage(long targetLayerId, CorruptDataException exception) {
-        context.reportCorruption(exception);
-        boolean isRepairExpected = context.isRepairExpected();
+        boolean isRepairExpected = context.getLog().reportDamage(exception);
         DamagedBlocks blocks = exception.getDamagedBlocks();
         if (!isRepairExpected && blocks != null) {
             if (isOverwritten(targetLayerId, blocks.startAddress())) {

@@ -240,8 +240,7 @@ public final class DiskReader {
     }
 
     private void reportDamage(CorruptDataException damage, Consumer<DiskError> fail) {
-        context.reportCorruption(damage);
-        fail.accept(DiskError.CORRUPT_DATA);
+        fail.accept(context.reportCorruption(damage));
     }
 
     private static Attached refuseAttach(DiskError error, String message) {

@@ -263,8 +263,7 @@ public final class DiskWriter {
                             ? new byte[BLOCK_BYTES]
                             : readLatestBlock(diskNumber, offset));
         } catch (CorruptDataException exception) {
-            context.reportCorruption(exception);
-            return DiskError.CORRUPT_DATA;
+            return context.reportCorruption(exception);
         }
         if (request.data() == null && !requestSpaceForPartialBlocks(blocks)) {
             return DiskError.NO_SPACE;

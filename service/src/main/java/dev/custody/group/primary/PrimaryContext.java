@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.CustodyRules;
+import dev.custody.group.rpc.DiskError;
 import dev.custody.group.state.CommandCodec;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -59,7 +60,6 @@ public final class PrimaryContext {
     private final PeerDeletions peerDeletions = new PeerDeletions();
     private BackupUsage peerBackupUsage = BackupUsage.NONE;
     private boolean stopped;
-    private boolean isRepairExpected;
 
     private static final Set<JobAction> STOPPING_ACTIONS = EnumSet.of(
             JobAction.RELEASE,
@@ -259,18 +259,9 @@ public final class PrimaryContext {
         scans.yieldToBulkTransfer();
     }
 
-    public void reportCorruption(CorruptDataException exception) {
-        isRepairExpected = log.reportDamage(exception);
-    }
-
-    /** Another group has answered that it cannot repair its damage, whatever became of this group's. */
-    public void reportOriginError() {
-        isRepairExpected = false;
-    }
-
-    /** Returns whether the damage last reported can be repaired, so that a resent request may succeed. */
-    public boolean isRepairExpected() {
-        return isRepairExpected;
+    /** Starts the repair, and returns the error for the request that found the damage. */
+    public DiskError reportCorruption(CorruptDataException exception) {
+        return log.reportDamage(exception) ? DiskError.REPAIR_PENDING : DiskError.CORRUPT_DATA;
     }
 
     /** Returns whether any node of the peer region is reachable, whatever the state of this group there. */

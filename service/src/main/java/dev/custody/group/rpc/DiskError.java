@@ -25,6 +25,10 @@ public enum DiskError {
     NO_SPACE,
     @Wire(9)
     CORRUPT_DATA,
+
+    /** The damage can be repaired. It never leaves the primary, which has the request resent instead. */
+    @Wire(30)
+    REPAIR_PENDING,
     /** Another gateway, or a newer connection of the same one, has written the disk since the attachment was granted. */
     @Wire(10)
     STALE_ATTACHMENT,
