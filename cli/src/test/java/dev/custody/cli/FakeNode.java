@@ -59,7 +59,8 @@ public final class FakeNode implements AutoCloseable {
                         List.of(),
                         null,
                         List.of(),
-                        "0.3.0"));
+                        "0.4.0",
+                        1));
         setHandler("/v1/change-count", _ -> new ChangeCount(0));
         server.createContext("/", this::serveExchange);
         server.setExecutor(executor);

@@ -13,6 +13,7 @@ import dev.custody.api.model.RegionView;
 import dev.custody.config.ProductVersion;
 import dev.custody.control.ChangeScope;
 import dev.custody.control.Maintenance;
+import dev.custody.control.NodeRegistration;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionIdentity;
@@ -20,6 +21,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.Addresses;
 import dev.custody.model.CustodyState;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
@@ -84,7 +86,8 @@ final class RegionRoutes {
                 peer == null ? List.of() : peer.apiAddresses(),
                 peer == null ? null : peer.id(),
                 peer == null ? List.of() : peer.replacedPeerIds(),
-                ProductVersion.readVersion());
+                ProductVersion.readVersion(),
+                identity.featureLevel());
     }
 
     private RegionView pairRegion(PairRequest peer, ApiCall call) {
@@ -103,7 +106,8 @@ final class RegionRoutes {
                 requireNonNullElse(peer.apiAddresses(), List.of()),
                 storedPeer != null && storedPeer.id().equals(peer.regionId())
                         ? storedPeer.replacedPeerIds()
-                        : List.of());
+                        : List.of(),
+                requireNonNullElse(peer.featureLevel(), FeatureLevels.FIRST));
         return describeRegion(
                 peer.replace()
                         ? region.replacePeer(identity, issuesOddEpochs, () -> call.beginChange(ChangeScope.REGION))
@@ -161,6 +165,8 @@ final class RegionRoutes {
                 nodeList.ensemble(),
                 nodeList.nodes().size(),
                 (int) nodeList.nodes().stream().filter(NodeList.NodeView::live).count(),
+                pair == null ? region.getIdentity().featureLevel() : pair.featureLevel(),
+                groupNodesByVersion(),
                 groups.size(),
                 groups.size() - statuses.size(),
                 nodeList.missingReplicas(),
@@ -177,6 +183,14 @@ final class RegionRoutes {
                 estimateSeeding(statuses),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::state)),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::protection)));
+    }
+
+    private Map<String, List<String>> groupNodesByVersion() {
+        return region.listRegistrations().stream()
+                .collect(Collectors.groupingBy(
+                        node -> requireNonNullElse(node.version(), "unknown"),
+                        TreeMap::new,
+                        Collectors.mapping(NodeRegistration::name, Collectors.toList())));
     }
 
     private List<String> listAwaitedNodes(List<GroupFinder.FoundGroup> groups, NodeList nodeList) {

@@ -26,10 +26,11 @@ record Membership(
     void publishNode() {
         NodeRegistration registration = currentRegistration.get();
         String name = registration.name();
+        var featureLevels = new FeatureLevelStore(curator, caches);
         if (isOutdated(registration)) {
-            StoreClient.callStore(
-                    () -> curator.create().orSetData().forPath(Znodes.NODES + "/" + name, CBOR.encode(registration)));
+            featureLevels.registerNode(registration);
         }
+        featureLevels.raiseLevel();
         String path = Znodes.LIVE + "/" + name;
         Liveness liveness = new Liveness(
                 availableBytes.getAsLong(),

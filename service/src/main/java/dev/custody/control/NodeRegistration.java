@@ -10,7 +10,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What a node publishes about itself. Addresses are HOST:PORT. It remains while the node is down. */
+/**
+ * What a node publishes about itself. Addresses are HOST:PORT. It remains while the node is down.
+ *
+ * @param version the release that the node last ran; null before 0.4.0
+ * @param featureLevel the highest that this release supports
+ */
 public record NodeRegistration(
         @Stored("name") String name,
         @Stored("rack") @Nullable String rack,
@@ -21,7 +26,9 @@ public record NodeRegistration(
         @Stored("linkAddress") String linkAddress,
         @Stored("capacityBytes") long capacityBytes,
         @Stored("driverNames") @Nullable List<String> driverNames,
-        @Stored("qemuDriverNames") @Nullable List<String> qemuDriverNames) {
+        @Stored("qemuDriverNames") @Nullable List<String> qemuDriverNames,
+        @Stored("version") @Nullable String version,
+        @Stored("featureLevel") int featureLevel) {
     NodeRegistration withCapacityBytes(long byteCount) {
         return new NodeRegistration(
                 name,
@@ -33,7 +40,9 @@ public record NodeRegistration(
                 linkAddress,
                 byteCount,
                 driverNames,
-                qemuDriverNames);
+                qemuDriverNames,
+                version,
+                featureLevel);
     }
 
     RegionHosts.Host describeHost(boolean isLive) {

@@ -8,6 +8,7 @@ import dev.custody.model.Names;
 import dev.custody.model.RegionPair;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
@@ -16,20 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the region's own identity, once, and that of its peer. */
 record Pairing(CuratorFramework curator, RegionCaches caches) {
-    private static final String PATH = Znodes.REGION + "/" + Znodes.REGION_STATE;
-
     /** Gives a new configuration store its random ID, and refuses a store that this node cannot use. */
-    RegionState initializeRegion(String regionName) {
+    void initializeRegion(String regionName, NodeRegistration node) {
         RegionState initial =
-                new RegionState(Znodes.FORMAT_VERSION, regionName, UUID.randomUUID(), null, false, List.of());
-        StoreClient.tryWrite(() -> curator.create().creatingParentsIfNeeded().forPath(PATH, CBOR.encode(initial)));
+                new RegionState(Znodes.FORMAT_VERSION, regionName, UUID.randomUUID(), null, false, List.of(), 0);
+        StoreClient.tryWrite(() ->
+                curator.create().creatingParentsIfNeeded().forPath(Znodes.REGION_STATE_PATH, CBOR.encode(initial)));
+        new FeatureLevelStore(curator, caches).checkSupported(node);
         RegionState state = readState(new Stat());
         if (state.formatVersion() != Znodes.FORMAT_VERSION || !state.name().equals(regionName)) {
             throw RegionException.createRefusal(
                     "zookeeper_members hold region=%s with format_version=%d, expected region=%s with format_version=%d"
                             .formatted(state.name(), state.formatVersion(), regionName, Znodes.FORMAT_VERSION));
         }
-        return state;
     }
 
     RegionPair pairWith(
@@ -44,16 +44,22 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
                 replacedIds.add(state.peer().id());
             }
             RegionState paired = new RegionState(
-                    state.formatVersion(), state.name(), state.id(), peer, issuesOddEpochs, replacedIds);
+                    state.formatVersion(),
+                    state.name(),
+                    state.id(),
+                    peer,
+                    issuesOddEpochs,
+                    replacedIds,
+                    state.featureLevel());
             if (new ZooKeeperChangeRequestCounter(curator)
                     .tryWrite(
                             checkChange,
                             () -> curator.transactionOp()
                                     .setData()
                                     .withVersion(stat.getVersion())
-                                    .forPath(PATH, CBOR.encode(paired)))) {
+                                    .forPath(Znodes.REGION_STATE_PATH, CBOR.encode(paired)))) {
                 StoreClient.awaitResult(caches.region().synchronizeValues());
-                return new RegionPair(state.name(), peer.name(), issuesOddEpochs);
+                return Objects.requireNonNull(paired.findPair());
             }
         }
     }
@@ -61,7 +67,7 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
     private RegionState readState(Stat stat) {
         return CBOR.decode(
                 StoreClient.callStore(
-                        () -> curator.getData().storingStatIn(stat).forPath(PATH)),
+                        () -> curator.getData().storingStatIn(stat).forPath(Znodes.REGION_STATE_PATH)),
                 RegionState.class);
     }
 
@@ -99,6 +105,11 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
         if (state.replacedPeerIds().contains(peer.id())) {
             throw RegionException.createRefusal("region %s has replaced %s (id=%s), and never accepts it again"
                     .formatted(state.name(), peer.name(), peer.id()));
+        }
+        if (!storedPeer.id().equals(peer.id()) && peer.featureLevel() < state.featureLevel()) {
+            throw RegionException.createRefusal(
+                    "the replacement of region %s has feature_level=%d, expected at least %d; install the release of region %s there"
+                            .formatted(peer.name(), peer.featureLevel(), state.featureLevel(), state.name()));
         }
         if (state.issuesOddEpochs() != issuesOddEpochs) {
             throw RegionException.createRefusal("region %s is already paired with issues_odd_epochs=%s, which is final"

@@ -29,6 +29,8 @@ public interface Region {
     /** Lists the registered nodes with their drivers. Its cost is independent of the number of groups. */
     List<RegionHosts.Host> listHosts();
 
+    Collection<NodeRegistration> listRegistrations();
+
     /** Returns the name of the node that is the controller, or null during an election. */
     @Nullable
     String findControllerName();

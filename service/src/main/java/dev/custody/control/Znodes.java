@@ -20,6 +20,7 @@ final class Znodes {
     static final String REGION = "/region";
 
     static final String REGION_STATE = "state";
+    static final String REGION_STATE_PATH = REGION + "/" + REGION_STATE;
 
     /** Has a persistent {@link NodeRegistration} per node. */
     static final String NODES = "/nodes";
@@ -44,14 +45,21 @@ final class Znodes {
             @Stored("id") UUID id,
             @Stored("peer") @Nullable RegionIdentity peer,
             @Stored("issuesOddEpochs") boolean issuesOddEpochs,
-            @Stored("replacedPeerIds") List<UUID> replacedPeerIds) {
+            @Stored("replacedPeerIds") List<UUID> replacedPeerIds,
+            @Stored("featureLevel") int featureLevel) {
         RegionState {
             replacedPeerIds = Objects.requireNonNullElse(replacedPeerIds, List.of());
         }
 
         @Nullable
         RegionPair findPair() {
-            return peer == null ? null : new RegionPair(name, peer.name(), issuesOddEpochs);
+            return peer == null
+                    ? null
+                    : new RegionPair(name, peer.name(), issuesOddEpochs, Math.min(featureLevel, peer.featureLevel()));
+        }
+
+        RegionState withFeatureLevel(int level) {
+            return new RegionState(formatVersion, name, id, peer, issuesOddEpochs, replacedPeerIds, level);
         }
     }
 

@@ -92,7 +92,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     public void connect() throws InterruptedException {
         curator.start();
         retryUntilAvailable(() -> {
-            pairing.initializeRegion(name);
+            pairing.initializeRegion(name, membership.currentRegistration().get());
             createParentZnodes();
         });
         curator.getConnectionStateListenable().addListener((_, state) -> handleConnectionState(state));
@@ -107,6 +107,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     /** Publishes this node as registered and live, replacing what an earlier boot left, and keeps it so. */
     public void join() throws InterruptedException {
+        awaitStopOfNodesWithoutLevel();
         retryUntilAvailable(() -> {
             fence.fencePlacements();
             publishNode();
@@ -222,6 +223,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         return Duration.ofNanos(System.nanoTime() - synchronizedNanos);
     }
 
+    @Override
     public Collection<NodeRegistration> listRegistrations() {
         return caches.nodes().getValues().values();
     }
@@ -293,7 +295,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
                 getId(),
                 linkAddresses,
                 apiAddresses,
-                caches.getRegionState().replacedPeerIds());
+                caches.getRegionState().replacedPeerIds(),
+                caches.getRegionState().featureLevel());
     }
 
     @Override
@@ -337,6 +340,16 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     private @Nullable RegionState findState() {
         return caches.region().getValues().get(Znodes.REGION_STATE);
+    }
+
+    private void awaitStopOfNodesWithoutLevel() throws InterruptedException {
+        var featureLevels = new FeatureLevelStore(curator, caches);
+        List<String> nodeNames = featureLevels.listLiveNodesWithoutLevel();
+        while (!nodeNames.isEmpty()) {
+            LOG.warn("waiting until nodes={} have stopped, because they run a release before 0.4.0", nodeNames);
+            Thread.sleep(SYNCHRONIZATION_INTERVAL);
+            nodeNames = featureLevels.listLiveNodesWithoutLevel();
+        }
     }
 
     private void handleConnectionState(ConnectionState state) {

@@ -17,6 +17,7 @@ import dev.custody.control.jobs.JobController;
 import dev.custody.control.jobs.JobPruner;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.ZooKeeperJobStore;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.NodeId;
 import dev.custody.model.Units;
 import dev.custody.node.monitoring.LocalNodeMonitor;
@@ -182,7 +183,9 @@ public final class Node {
                 configuration.advertisedLinkAddress(),
                 directory.getCapacityBytes(),
                 configuration.drivers().keySet().stream().sorted().toList(),
-                configuration.listQemuDriverNames());
+                configuration.listQemuDriverNames(),
+                ProductVersion.readVersion(),
+                FeatureLevels.SUPPORTED);
     }
 
     /** After a defect or a failed disk, no state in memory can be trusted, so no other code may run. */

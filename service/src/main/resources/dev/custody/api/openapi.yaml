@@ -1279,6 +1279,7 @@ components:
           description: If absent, they are learnt across the link
           type: [array, 'null']
           items: {type: string}
+        feature_level: {type: [integer, 'null'], description: If absent it is 1. A replacement needs at least this region's level}
         replace:
           description: >-
             Adopt a new region of the same name in place of the stored peer. This region cannot inspect the new one, so
@@ -1343,6 +1344,11 @@ components:
         ensemble: {$ref: '#/components/schemas/EnsembleHealth'}
         node_count: {type: integer}
         live_node_count: {type: integer}
+        feature_level: {type: integer, description: The highest that all nodes of both regions support}
+        nodes_by_version:
+          type: object
+          additionalProperties: {type: array, items: {type: string}}
+          description: By the release that they last ran, which is "unknown" before 0.4.0
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
         missing_replicas: {type: array, items: {$ref: '#/components/schemas/MissingReplica'}}
@@ -1379,6 +1385,7 @@ components:
           type: array
           items: {type: string, format: uuid}
         version: {type: string, description: The answering node's release}
+        feature_level: {type: integer, description: The highest that all the region's nodes support}
     GroupSpec:
       type: object
       properties:

@@ -3,6 +3,7 @@ package dev.custody.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.ControllerListener;
+import dev.custody.control.NodeRegistration;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
@@ -210,6 +211,12 @@ final class FakeRegion implements Region, GroupClient {
     @Override
     public UUID getId() {
         return new UUID(0, 1);
+    }
+
+    @Override
+    public List<NodeRegistration> listRegistrations() {
+        return List.of(
+                new NodeRegistration("north-1", null, true, "", "", "", "", 0, List.of(), List.of(), "0.4.0", 1));
     }
 
     @Override

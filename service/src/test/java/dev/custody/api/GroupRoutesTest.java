@@ -203,6 +203,8 @@ class GroupRoutesTest {
                         api.monitor.ensemble,
                         1,
                         1,
+                        1,
+                        Map.of("0.4.0", List.of("north-1")),
                         3,
                         1,
                         api.monitor.missingReplicas,

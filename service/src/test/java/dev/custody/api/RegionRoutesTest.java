@@ -153,7 +153,7 @@ class RegionRoutesTest {
     @ValueSource(booleans = {false, true})
     void keepsPredecessorsOnlyWhilePeerIsUnchanged(boolean isReplaced) {
         List<UUID> predecessorIds = List.of(new UUID(0, 9));
-        api.region.peerIdentity = new RegionIdentity("south", new UUID(0, 2), Map.of(), List.of(), predecessorIds);
+        api.region.peerIdentity = new RegionIdentity("south", new UUID(0, 2), Map.of(), List.of(), predecessorIds, 1);
 
         RegionView view = api.post(
                 "/v1/region/pair",

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.MemberSelector;
 import dev.custody.control.ensemble.TestEnsemble;
+import dev.custody.model.FeatureLevels;
 import dev.custody.runtime.ShardLoops;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -24,7 +24,7 @@ final class TestRegion implements Closeable {
     private static final long CAPACITY_BYTES = 1L << 40;
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    private final List<ZooKeeperRegion> nodes = new ArrayList<>();
+    private final List<ZooKeeperRegion> nodes = new CopyOnWriteArrayList<>();
     private final ShardLoops loops = new ShardLoops(failures::add);
     private final TestEnsemble ensemble;
     private volatile long capacityBytes = CAPACITY_BYTES;
@@ -53,11 +53,15 @@ final class TestRegion implements Closeable {
     }
 
     ZooKeeperRegion startNode(String regionName, String nodeName) throws InterruptedException {
-        return startNode(regionName, nodeName, true);
+        return startNode(regionName, nodeName, true, FeatureLevels.SUPPORTED);
+    }
+
+    ZooKeeperRegion startNodeAtLevel(String nodeName, int featureLevel) throws InterruptedException {
+        return startNode("north", nodeName, true, featureLevel);
     }
 
     ZooKeeperRegion startGateway(String nodeName) throws InterruptedException {
-        return startNode("north", nodeName, false);
+        return startNode("north", nodeName, false, FeatureLevels.SUPPORTED);
     }
 
     void setCapacityBytes(long byteCount) {
@@ -79,7 +83,8 @@ final class TestRegion implements Closeable {
         ensemble.awaitServing();
     }
 
-    private ZooKeeperRegion startNode(String regionName, String nodeName, boolean storage) throws InterruptedException {
+    private ZooKeeperRegion startNode(String regionName, String nodeName, boolean storage, int featureLevel)
+            throws InterruptedException {
         String address = "127.0.0.1:1";
         ZooKeeperRegion node = new ZooKeeperRegion(
                 regionName,
@@ -94,7 +99,9 @@ final class TestRegion implements Closeable {
                         address,
                         capacityBytes,
                         List.of(),
-                        List.of()),
+                        List.of(),
+                        "test",
+                        featureLevel),
                 () -> CAPACITY_BYTES,
                 failures::add);
         nodes.add(node);

@@ -184,6 +184,11 @@ final class MessageFuzzTest {
                                 List.of(ServerCondition.createUnreported("web", "north-1")),
                                 List.of("app")),
                         new PeerDirectoryMessage(new RegionIdentity(
-                                "north", id, Map.of("north-1", "127.0.0.1:1"), List.of("127.0.0.1:2"), List.of(id)))));
+                                "north",
+                                id,
+                                Map.of("north-1", "127.0.0.1:1"),
+                                List.of("127.0.0.1:2"),
+                                List.of(id),
+                                1))));
     }
 }

@@ -79,6 +79,7 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
                         replacement.regionId(),
                         replacement.linkAddresses(),
                         replacement.apiAddresses(),
+                        replacement.featureLevel(),
                         true));
     }
 

@@ -79,6 +79,13 @@ final class RegionHealthReport {
                                     + "Add any node that has lost its disk to --lost. If a named node is up, check its disk, its network and its log.%n")
                             .formatted(status.region(), String.join(",", status.awaitedNodes())));
         }
+        if (status.nodesByVersion().size() > 1) {
+            text.append("The nodes of %s run different releases. New features wait until all are upgraded or removed:%n"
+                    .formatted(status.region()));
+            status.nodesByVersion()
+                    .forEach((version, nodeNames) ->
+                            text.append("  %s: %s%n".formatted(version, formatList(nodeNames))));
+        }
         status.keptCopies()
                 .forEach((nodeName, groupNames) -> text.append(
                         ("Node %2$s keeps copies that may hold acknowledged writes which these groups lack: %3$s%n"

@@ -83,7 +83,16 @@ final class StatusCommand extends ClusterCommand {
 
     private static String formatRegions(RegionResponses<RegionStatus> statuses, Map<String, Long> storedBytes) {
         Table table = new Table(
-                "REGION", "NODES UP", "ZOOKEEPER", "CONTROLLER", "PEER", "GROUPS", "FLAGGED", "UNAVAILABLE", "STORED");
+                "REGION",
+                "NODES UP",
+                "ZOOKEEPER",
+                "CONTROLLER",
+                "PEER",
+                "GROUPS",
+                "FLAGGED",
+                "UNAVAILABLE",
+                "STORED",
+                "FEATURE LEVEL");
         statuses.mapAllRegions().forEach((regionName, status) -> {
             if (status == null) {
                 table.addRow(regionName, "no answer");
@@ -97,7 +106,8 @@ final class StatusCommand extends ClusterCommand {
                         formatCounts(status.groupCountByState()),
                         status.splitGroupCount(),
                         status.unavailableGroupCount(),
-                        Formats.formatBytes(storedBytes.getOrDefault(regionName, 0L)));
+                        Formats.formatBytes(storedBytes.getOrDefault(regionName, 0L)),
+                        status.featureLevel());
             }
         });
         return table.formatRows()

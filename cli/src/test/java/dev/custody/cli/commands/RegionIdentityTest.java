@@ -77,7 +77,7 @@ class RegionIdentityTest {
     void repeatsReplacementThatRegionRecoveryHasUndone() {
         setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", SOUTH_ID);
         var view = new RegionView(
-                "north", NORTH_ID, Map.of(), List.of(), "south", true, List.of(), OTHER_ID, List.of(), "0.3.0");
+                "north", NORTH_ID, Map.of(), List.of(), "south", true, List.of(), OTHER_ID, List.of(), "0.3.0", 1);
         List.of(cluster.north, cluster.south).forEach(node -> node.setHandler("/v1/region/pair", _ -> view));
 
         assertThat(cluster.runCommand("region pair --replace --yes").exitCode()).isEqualTo(ExitCode.DONE);
@@ -178,6 +178,7 @@ class RegionIdentityTest {
                         List.of(),
                         peerId,
                         List.of(predecessorIds),
-                        version));
+                        version,
+                        1));
     }
 }

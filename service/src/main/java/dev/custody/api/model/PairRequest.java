@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The body of {@code POST /v1/region/pair}: the other region's identity. Send one to each region. It is idempotent.
  *
  * @param apiAddresses if null, they are learnt across the link
+ * @param featureLevel if null, the level of release 0.4.0
  * @param replace adopts a new region of the same name in place of the stored peer
  */
 public record PairRequest(
@@ -16,8 +17,10 @@ public record PairRequest(
         UUID regionId,
         Map<String, String> linkAddresses,
         @Nullable List<String> apiAddresses,
+        @Nullable Integer featureLevel,
         boolean replace) {
     public static PairRequest describePeer(RegionView peer) {
-        return new PairRequest(peer.name(), peer.regionId(), peer.linkAddresses(), peer.apiAddresses(), false);
+        return new PairRequest(
+                peer.name(), peer.regionId(), peer.linkAddresses(), peer.apiAddresses(), peer.featureLevel(), false);
     }
 }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /v1/status}.
  *
  * @param node the node that answered
+ * @param featureLevel the level in use, which is the highest that all nodes of both regions support
+ * @param nodesByVersion by the release that they last ran, which is "unknown" before 0.4.0
  * @param awaitedNodes the nodes for which an unavailable group waits: those that are down, do not answer or
  *     have lost their copies; empty without a quorum
  * @param keptCopies by node, the groups whose copies there may hold acknowledged writes that the group lacks
@@ -22,6 +24,8 @@ public record RegionStatus(
         EnsembleHealth ensemble,
         int nodeCount,
         int liveNodeCount,
+        int featureLevel,
+        Map<String, List<String>> nodesByVersion,
         int groupCount,
         int unavailableGroupCount,
         List<MissingReplica> missingReplicas,

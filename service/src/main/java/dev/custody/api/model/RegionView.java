@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param peerApiAddresses the peer's {@code apiAddresses} when it was last heard
  * @param predecessorIds the regions that the peer had replaced when it was last heard; null before 0.3.0
  * @param version the answering node's release; null before 0.3.0
+ * @param featureLevel the highest that all the region's nodes support
  */
 public record RegionView(
         String name,
@@ -25,4 +26,5 @@ public record RegionView(
         List<String> peerApiAddresses,
         @Nullable UUID peerRegionId,
         @Nullable List<UUID> predecessorIds,
-        @Nullable String version) {}
+        @Nullable String version,
+        int featureLevel) {}

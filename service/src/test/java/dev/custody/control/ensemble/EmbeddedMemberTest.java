@@ -285,7 +285,18 @@ class EmbeddedMemberTest extends EnsembleFixture {
                 "north",
                 new MemberSelector(ensemble.getEnsemble(), orderingName),
                 () -> new NodeRegistration(
-                        orderingName, null, true, address, address, address, address, 1, List.of(), List.of()),
+                        orderingName,
+                        null,
+                        true,
+                        address,
+                        address,
+                        address,
+                        address,
+                        1,
+                        List.of(),
+                        List.of(),
+                        "test",
+                        1),
                 () -> 1,
                 _ -> {})) {
             node.connect();
