@@ -218,7 +218,7 @@ final class Primary implements Role, ReplicatedLog {
 
     /** An image of a truncated base would count as intact, so it waits for the check while another member can answer it. */
     boolean canStartExport() {
-        return !replica.getTailVerifier().isPending() || !followers.mayHaveIndependentCopy();
+        return !replica.getHoleVerifier().isPending() || !followers.mayHaveIndependentCopy();
     }
 
     ReplicaExport startExport() {
@@ -310,7 +310,7 @@ final class Primary implements Role, ReplicatedLog {
     private boolean isReadyToServe() {
         return !serving
                 && copy.getAppliedIndex() == termStartIndex
-                && (!replica.getTailVerifier().isPending()
+                && (!replica.getHoleVerifier().isPending()
                         || replica.getPlacement().inSync().size() == 1
                         || followers.isEveryMemberDamaged());
     }

@@ -24,7 +24,7 @@ final class Replica {
     private final Failover failover;
     private final BlockRepairer repairer;
     private final CopyGuard guard;
-    private final TailVerifier tailVerifier;
+    private final HoleVerifier holeVerifier;
     private LocalCopy copy;
     private Placement placement;
     private @Nullable Placement pendingProposal;
@@ -43,7 +43,7 @@ final class Replica {
         failover = new Failover(context, this);
         repairer = new BlockRepairer(context, this);
         guard = new CopyGuard(context, this);
-        tailVerifier = new TailVerifier(context, this);
+        holeVerifier = new HoleVerifier(context, this, reconcileTask::scheduleRun);
     }
 
     UUID getGroupId() {
@@ -62,8 +62,8 @@ final class Replica {
         return repairer;
     }
 
-    TailVerifier getTailVerifier() {
-        return tailVerifier;
+    HoleVerifier getHoleVerifier() {
+        return holeVerifier;
     }
 
     boolean isCopyKept() {
@@ -143,7 +143,7 @@ final class Replica {
     void reconcileState() {
         guard.reconcileState();
         repairer.reconcileState();
-        tailVerifier.reconcileState();
+        holeVerifier.reconcileState();
         if (role != null) {
             role.reconcileState();
         }
@@ -271,7 +271,7 @@ final class Replica {
                 && pendingProposal == null
                 && !copy.isDamaged()
                 && repairer.isIdle()
-                && !tailVerifier.isPending()
+                && !holeVerifier.isPending()
                 && placement.term() == copy.getTerm()
                 && placement.primary() != null
                 && placement.inSync().contains(placement.primary())

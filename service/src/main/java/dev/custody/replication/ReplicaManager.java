@@ -270,9 +270,9 @@ public final class ReplicaManager {
             case RepairRefusal refusal ->
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveRefusal(sender, refusal.range()));
             case ExtentRequest request ->
-                runOnReplica(groupId, replica -> replica.getTailVerifier().answerRequest(sender, request.query()));
+                runOnReplica(groupId, replica -> replica.getHoleVerifier().answerRequest(sender, request));
             case ExtentReply reply ->
-                runOnReplica(groupId, replica -> replica.getTailVerifier().receiveReply(sender, reply));
+                runOnReplica(groupId, replica -> replica.getHoleVerifier().receiveReply(sender, reply));
             case RevokeLease revocation -> {
                 runOnReplica(groupId, replica -> replica.raiseTerm(revocation.term()));
                 context.outbox().send(sender, new LeaseRevoked(groupId, revocation.term()));

@@ -5,11 +5,11 @@ import dev.custody.model.Extent;
 import dev.custody.model.LogPosition;
 import dev.custody.model.Wire;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import dev.custody.storage.HoleCheck;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaHeader;
 import dev.custody.storage.StateBudget;
-import dev.custody.storage.TailCheck;
 import dev.custody.transport.Message;
 import java.util.List;
 import java.util.UUID;
@@ -193,19 +193,24 @@ public sealed interface ReplicationMessage extends Message {
         }
     }
 
+    /** {@code appliedIndex} and {@code appliedTerm} are the sender's. */
     @Wire(92)
-    record ExtentRequest(@Wire(1) UUID groupId, @Wire(2) TailCheck.Query query) implements ReplicaMessage {}
+    record ExtentRequest(
+            @Wire(1) UUID groupId,
+            @Wire(2) HoleCheck.Query query,
+            @Wire(3) long appliedIndex,
+            @Wire(4) long appliedTerm)
+            implements ReplicaMessage {}
 
-    /** The data extents of {@code query} up to {@code endAddress}, at the sender's applied entry. A damaged sender may omit some. */
+    /** The data extents of {@code query} up to {@code endAddress}. They count once the receiver has applied the given entry. */
     @Wire(93)
     record ExtentReply(
             @Wire(1) UUID groupId,
-            @Wire(2) TailCheck.Query query,
+            @Wire(2) HoleCheck.Query query,
             @Wire(3) List<Extent> extents,
             @Wire(4) long endAddress,
             @Wire(5) long appliedIndex,
-            @Wire(6) long appliedTerm,
-            @Wire(7) boolean damaged)
+            @Wire(6) long appliedTerm)
             implements ReplicaMessage {}
 
     /** Only a replica that has applied {@code minAppliedIndex} has the right versions of the blocks. */

@@ -34,5 +34,5 @@ public interface GroupStore {
     /** Starts to repair {@code damage}, which has {@link CorruptDataException#getDamagedBlocks}. The caller closes it. */
     BlockRepair startRepair(CorruptDataException damage);
 
-    TailCheck getTailCheck();
+    HoleCheck getHoleCheck();
 }

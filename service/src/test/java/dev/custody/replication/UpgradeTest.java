@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.GroupStore;
 import dev.custody.storage.engine.EarlierRelease;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,42 @@ class UpgradeTest extends GroupFixture {
         assertGroupConvergesWith(19);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2", "n3", "n1 n2", "n1 n3", "n2 n3"})
+    void rebuildsReplicasThatLostBlockBeforeEndOfBase(String nodeNames) {
+        Stream.of(nodeNames.split(" "))
+                .forEach(name -> EarlierRelease.punchBase(region.getNode(name).getVolume(), 5));
+
+        startNodes("n1", "n2", "n3");
+        region.waitUntil("every replica has passed the check or is replaced", () -> {
+            region.listPrimaries(groupId)
+                    .forEach(node -> node.findStateMachine(groupId).verifyBlocks());
+            return region.isFullyReplicated(groupId)
+                    && Stream.of("n1", "n2", "n3").noneMatch(this::isCheckPending);
+        });
+
+        assertGroupConvergesWith(19);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2", "n3"})
+    void keepsIntactReplicasIfAnotherListsBlockThatItCannotRead(String nodeName) {
+        EarlierRelease.corruptHoleEntry(region.getNode(nodeName).getVolume(), 400);
+        startNodes("n1", "n2", "n3");
+        Supplier<List<GroupStore>> listIntactStores = () -> Stream.of("n1", "n2", "n3")
+                .filter(name -> !name.equals(nodeName))
+                .map(name -> region.getNode(name).getStore().openGroup(groupId))
+                .toList();
+        List<GroupStore> intactStores = listIntactStores.get();
+
+        runForSeconds(60);
+
+        assertThat(listIntactStores.get())
+                .isEqualTo(intactStores)
+                .noneMatch(store -> store.getHoleCheck().isPending());
+        assertGroupConvergesWith(19);
+    }
+
     @Test
     void rebuildsTwoWipedReplicasFromUnverifiedCopy() {
         List.of("n2", "n3").forEach(name -> region.getNode(name).replaceVolume(new InMemoryVolume()));
@@ -113,7 +152,7 @@ class UpgradeTest extends GroupFixture {
         return region.getNode(nodeName)
                 .getStore()
                 .openGroup(groupId)
-                .getTailCheck()
+                .getHoleCheck()
                 .isPending();
     }
 }

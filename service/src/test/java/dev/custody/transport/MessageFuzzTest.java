@@ -29,7 +29,7 @@ import dev.custody.servers.DirectiveVersion;
 import dev.custody.servers.ServerMessage;
 import dev.custody.simulator.MessageSamples;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
-import dev.custody.storage.TailCheck;
+import dev.custody.storage.HoleCheck;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -157,15 +157,15 @@ final class MessageFuzzTest {
                                         true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1, Reprotection.RESYNCING)),
                         new ReplicationMessage.RepairRequest(id, range, 1),
                         new ReplicationMessage.RepairRefusal(id, range),
-                        new ReplicationMessage.ExtentRequest(id, new TailCheck.Query(1, new Extent(1, 2, false), 1)),
+                        new ReplicationMessage.ExtentRequest(
+                                id, new HoleCheck.Query(1, new Extent(1, 2, false), 1), 1, 1),
                         new ReplicationMessage.ExtentReply(
                                 id,
-                                new TailCheck.Query(1, new Extent(1, 2, false), 1),
+                                new HoleCheck.Query(1, new Extent(1, 2, false), 1),
                                 List.of(new Extent(1, 2, false)),
                                 2,
                                 1,
-                                1,
-                                true),
+                                1),
                         new ReplicationMessage.CopyQuery(1, List.of(id)),
                         new ReplicationMessage.CopyAnswer(1, 1, List.of()),
                         new ReplicationMessage.CopyProbe(id, 1, 1, 1, 1),

@@ -42,7 +42,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private final DiskGroupLog log;
     private final DiskLayers layers;
     private final RunTrimmer trimmer;
-    private final DiskTailCheck tailCheck;
+    private final DiskHoleCheck holeCheck;
 
     /** Contains the files of the durable image, and those of the live state other than the newest log segments. */
     private final FileRegistry.Hold hold;
@@ -77,8 +77,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         log = new DiskGroupLog(context, this, shard, image.log());
         layers = new DiskLayers(context, this, tree, log);
         trimmer = new RunTrimmer(context);
-        tailCheck = new DiskTailCheck(this);
-        tailCheck.startCheck(image.unverifiedTailAddresses());
+        holeCheck = new DiskHoleCheck(context.reads(), this, !image.holesVerified() && appliedIndex > 0);
     }
 
     @Override
@@ -145,8 +144,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     }
 
     @Override
-    public DiskTailCheck getTailCheck() {
-        return tailCheck;
+    public DiskHoleCheck getHoleCheck() {
+        return holeCheck;
     }
 
     void removeRepair(DiskBlockRepair repair) {
@@ -156,7 +155,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     /** Records that the entry at {@code index} is writing {@code blocks} to the layer. */
     void recordWrite(long layerId, long index, BlockBatch blocks) {
         tree.setLastWriteIndex(layerId, index);
-        tailCheck.recordWrite(layerId, blocks);
+        holeCheck.recordWrite(layerId, blocks);
         repairs.forEach(repair -> repair.recordWrite(layerId, blocks));
     }
 
@@ -303,7 +302,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
                 tree.getBase(),
                 tree.freezeLayers(),
                 log.captureLog(exportedIndex, isVolumeFull),
-                tailCheck.getTailAddresses());
+                !holeCheck.isPending());
     }
 
     void completeCheckpoint(GroupCheckpoint.Result result) {

@@ -254,11 +254,6 @@ public final class DiskShardStore implements ShardStore {
         try {
             group.getTree().getBase().verifyFileSizes(context);
             group.requestRecount();
-            List<Long> tailAddresses = group.getTree().getBase().listUnrecordedFileEnds(context);
-            if (!tailAddresses.isEmpty() && !group.getTailCheck().isPending()) {
-                group.getTailCheck().startCheck(tailAddresses);
-                group.markDirty();
-            }
         } catch (CorruptDataException damage) {
             group.reportDamage(damage);
         }

@@ -21,7 +21,7 @@ record GroupCheckpoint(
         Base base,
         List<LayerTree.FrozenLayer> layers,
         DiskGroupLog.Capture log,
-        List<Long> unverifiedTailAddresses) {
+        boolean holesVerified) {
     /** {@code fileNames} are those of {@code image}. */
     record Result(GroupCheckpoint capture, GroupImage image, byte[] encodedImage, List<String> fileNames) {}
 
@@ -46,7 +46,7 @@ record GroupCheckpoint(
                 base,
                 layerImages,
                 log.writeArchives(context, output),
-                unverifiedTailAddresses);
+                holesVerified);
         return new Result(this, image, image.encode(), image.listFiles());
     }
 }

@@ -1,7 +1,5 @@
 package dev.custody.storage.engine;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.custody.model.Cbor;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
@@ -13,12 +11,14 @@ import dev.custody.storage.log.LogImage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of one replica, apart from later records of the write-ahead log.
  *
  * @param layers the root first, and each parent before its children
- * @param unverifiedTailAddresses those of an incomplete {@link DiskTailCheck}
+ * @param unverifiedTailAddresses written by 0.3.0, and ignored, because the {@link DiskHoleCheck} covers all addresses
+ * @param holesVerified false in an image of an earlier release, until it has passed that check
  */
 record GroupImage(
         @Stored("groupId") UUID groupId,
@@ -27,15 +27,24 @@ record GroupImage(
         @Stored("base") Base base,
         @Stored("layers") List<LayerImage> layers,
         @Stored("log") LogImage log,
-        @Stored("unverifiedTailAddresses") List<Long> unverifiedTailAddresses) {
+        @Stored("unverifiedTailAddresses") @Nullable List<Long> unverifiedTailAddresses,
+        @Stored("holesVerified") boolean holesVerified) {
     private static final Cbor CBOR = new Cbor(List.of());
 
-    GroupImage {
-        unverifiedTailAddresses = requireNonNullElse(unverifiedTailAddresses, List.of());
+    GroupImage(
+            UUID groupId,
+            long appliedIndex,
+            byte[] machineState,
+            Base base,
+            List<LayerImage> layers,
+            LogImage log,
+            boolean holesVerified) {
+        this(groupId, appliedIndex, machineState, base, layers, log, null, holesVerified);
     }
 
+    /** For a replica whose blocks were all written by this release. */
     GroupImage(UUID groupId, long appliedIndex, byte[] machineState, Base base, List<LayerImage> layers, LogImage log) {
-        this(groupId, appliedIndex, machineState, base, layers, log, List.of());
+        this(groupId, appliedIndex, machineState, base, layers, log, true);
     }
 
     static GroupImage createEmpty(UUID groupId) {

@@ -14,6 +14,8 @@ import java.util.function.Supplier;
 public final class BackgroundReads {
     private static final int MAX_RUNNING_COUNT = 32;
 
+    private static final int MAX_LONG_SCAN_COUNT = 4;
+
     /** The reads submitted between two barriers. {@code action} is the second barrier's. */
     private static final class Epoch {
         int pendingCount;
@@ -25,6 +27,8 @@ public final class BackgroundReads {
     private final Queue<Epoch> closedEpochs = new ArrayDeque<>();
     private Epoch openEpoch = new Epoch();
     private int runningCount;
+    private final Queue<Consumer<Runnable>> waitingScans = new ArrayDeque<>();
+    private int longScanCount;
 
     BackgroundReads(EventLoop loop) {
         this.loop = loop;
@@ -42,6 +46,15 @@ public final class BackgroundReads {
             callback.run();
         }));
         startWaitingRead();
+    }
+
+    /**
+     * Starts {@code scan} on the event loop, never inside this call, once few others are running. It runs its argument when it has
+     * ended. This bounds the heap and the threads that scans of all the shard's groups take at once.
+     */
+    public void startLongScan(Consumer<Runnable> scan) {
+        waitingScans.add(scan);
+        startWaitingScan();
     }
 
     public boolean hasRunningRead() {
@@ -76,6 +89,17 @@ public final class BackgroundReads {
     private void runDueActions() {
         while (!closedEpochs.isEmpty() && closedEpochs.element().pendingCount == 0) {
             closedEpochs.remove().action.run();
+        }
+    }
+
+    private void startWaitingScan() {
+        if (longScanCount < MAX_LONG_SCAN_COUNT && !waitingScans.isEmpty()) {
+            longScanCount++;
+            Consumer<Runnable> scan = waitingScans.remove();
+            loop.execute(() -> scan.accept(() -> {
+                longScanCount--;
+                startWaitingScan();
+            }));
         }
     }
 }

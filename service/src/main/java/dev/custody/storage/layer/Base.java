@@ -1,6 +1,5 @@
 package dev.custody.storage.layer;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,10 +9,8 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,20 +83,6 @@ public record Base(
     /** Throws {@link CorruptDataException} if a checksum file is missing, or has lost its end. */
     public void verifyFileSizes(StorageContext context) {
         fileNumbers.keySet().forEach(partitionIndex -> verifyFileSize(context, partitionIndex));
-    }
-
-    /** Lists the address after the data file of each partition that has no recorded length, unless the file is full. */
-    public List<Long> listUnrecordedFileEnds(StorageContext context) {
-        List<Long> addresses = new ArrayList<>();
-        fileNumbers.forEach((partitionIndex, fileNumber) -> {
-            if (!getEntryCounts().containsKey(partitionIndex)) {
-                long blockCount = context.volume().getFileSize(FileKind.BASE_DATA.formatName(fileNumber)) / BLOCK_BYTES;
-                if (blockCount < PARTITION_BLOCK_COUNT) {
-                    addresses.add(partitionIndex * PARTITION_BLOCK_COUNT + blockCount);
-                }
-            }
-        });
-        return addresses;
     }
 
     /** A read beyond the end of a file yields zeroes, which would pass for holes. */

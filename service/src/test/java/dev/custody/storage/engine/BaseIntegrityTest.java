@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.custody.model.Extent;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.HoleCheck;
 import dev.custody.storage.Layers;
 import dev.custody.storage.StorageOptions;
-import dev.custody.storage.TailCheck;
 import dev.custody.storage.file.FileKind;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A base's two files agree with each other, and only the manifest knows what they must hold. */
 class BaseIntegrityTest {
@@ -119,47 +118,39 @@ class BaseIntegrityTest {
     }
 
     @Test
-    void keepsTailCheckAcrossRecountFoldAndRestart() {
+    void keepsHoleCheckAcrossRecountFoldAndRestart() {
         convertToEarlierRelease();
         truncateBothFiles();
         fixture.restart();
         fixture.write(ROOT, TestBlocks.createData(2 * BLOCK_COUNT, 1, 2));
         fixture.finishBackgroundWork();
         fixture.restart();
-        TailCheck check = fixture.getGroup().getTailCheck();
-
-        assertThat(check.findQuery().range().startAddress()).isEqualTo(8);
-        assertThatThrownBy(() -> compareWithExtent(check, 8, BLOCK_COUNT)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> compareWithExtent(8, BLOCK_COUNT)).isInstanceOf(CorruptDataException.class);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only addresses beyond the end of the files are compared",
-            withExceptions = AssertionError.class)
-    void tailCheckFindsHoleThatPrecedesUpgrade() {
+    void holeCheckFindsHoleThatPrecedesUpgrade() {
         convertToEarlierRelease();
         punchBothFiles();
         fixture.restart();
 
-        assertThatThrownBy(() -> compareWithExtent(fixture.getGroup().getTailCheck(), 0, BLOCK_COUNT))
-                .isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(() -> compareWithExtent(0, BLOCK_COUNT)).isInstanceOf(CorruptDataException.class);
     }
 
     @Test
-    void tailCheckAcceptsBlockThatIsWrittenAndTrimmedAfterQuery() {
+    void holeCheckAcceptsBlockThatIsWrittenAndTrimmedAfterQuery() {
         convertToEarlierRelease();
         fixture.restart();
-        TailCheck check = fixture.getGroup().getTailCheck();
-        assertThat(check.findQuery()).isNotNull();
+        assertThat(awaitQuery()).isNotNull();
         fixture.write(ROOT, TestBlocks.createData(20, 1, 2));
         fixture.write(ROOT, TestBlocks.createZeroes(20, 21));
 
-        compareWithExtent(check, 20, 21);
+        compareWithExtent(20, 21);
 
-        assertThat(check.findQuery()).isNull();
+        assertThat(awaitQuery()).isNull();
         fixture.finishBackgroundWork();
         fixture.restart();
-        assertThat(fixture.getGroup().getTailCheck().isPending()).isFalse();
+        assertThat(fixture.getGroup().getHoleCheck().isPending()).isFalse();
     }
 
     /** Few addresses beside page boundaries, so that zeroes often cover whole pages and parts of them. */
@@ -234,10 +225,27 @@ class BaseIntegrityTest {
         assertThat(fixture.reportedDamage).isEmpty();
     }
 
-    private static void compareWithExtent(TailCheck check, long startAddress, long endAddress) {
-        check.compareExtents(new Layers.ExtentSlice(
-                List.of(new Extent(startAddress, endAddress, false)),
-                check.findQuery().range().endAddress()));
+    /** Answers every query like a replica that has data in the given range alone. */
+    private void compareWithExtent(long startAddress, long endAddress) {
+        for (HoleCheck.Query query = awaitQuery(); query != null; query = awaitQuery()) {
+            long from = Math.max(startAddress, query.range().startAddress());
+            long to = Math.min(endAddress, query.range().endAddress());
+            List<Extent> extents = from < to ? List.of(new Extent(from, to, false)) : List.of();
+            fixture.getGroup()
+                    .getHoleCheck()
+                    .compareExtents(List.of(
+                            new Layers.ExtentSlice(extents, query.range().endAddress())));
+        }
+    }
+
+    /** Returns null once the check is complete. */
+    private HoleCheck.Query awaitQuery() {
+        HoleCheck check = fixture.getGroup().getHoleCheck();
+        fixture.scheduler.runUntil(
+                "the scan ends",
+                () -> check.prepareQuery(() -> {}) != null || !check.isPending(),
+                Duration.ofMinutes(1));
+        return check.prepareQuery(() -> {});
     }
 
     private void convertToEarlierRelease() {

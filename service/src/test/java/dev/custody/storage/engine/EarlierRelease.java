@@ -21,7 +21,13 @@ public final class EarlierRelease {
         GroupImage image = GroupImage.decode(manifest.groupImages().getFirst());
         Base base = new Base(image.base().fileNumbers(), image.base().dataBlockCount(), 0, null, null);
         byte[] releasedImage = new GroupImage(
-                        image.groupId(), image.appliedIndex(), image.machineState(), base, image.layers(), image.log())
+                        image.groupId(),
+                        image.appliedIndex(),
+                        image.machineState(),
+                        base,
+                        image.layers(),
+                        image.log(),
+                        false)
                 .encode();
         new Manifest(manifest.salt(), manifest.firstSegmentNumber(), List.of(releasedImage)).writeDurably(volume);
     }
@@ -29,6 +35,17 @@ public final class EarlierRelease {
     public static void truncateBase(InMemoryVolume volume, long blockCount) {
         volume.truncateFile(findFile(volume, FileKind.BASE_DATA), blockCount * BLOCK_BYTES);
         volume.truncateFile(findFile(volume, FileKind.BASE_CHECKSUMS), blockCount * ENTRY_BYTES);
+    }
+
+    /** Makes both files of the base lose one block. */
+    public static void punchBase(InMemoryVolume volume, long address) {
+        volume.punchHole(findFile(volume, FileKind.BASE_DATA), address * BLOCK_BYTES, BLOCK_BYTES);
+        volume.punchHole(findFile(volume, FileKind.BASE_CHECKSUMS), address * ENTRY_BYTES, ENTRY_BYTES);
+    }
+
+    /** Makes the checksum file list a block that was never written. */
+    public static void corruptHoleEntry(InMemoryVolume volume, long address) {
+        volume.flipBit(findFile(volume, FileKind.BASE_CHECKSUMS), address * ENTRY_BYTES);
     }
 
     private static String findFile(InMemoryVolume volume, FileKind kind) {
