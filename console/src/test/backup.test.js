@@ -39,6 +39,22 @@ testPage('links a restore to the new group, also on its job’s page', 'backups'
   await waitForText(page.getByRole('group', { name: 'Custody history' }), 'Create');
 });
 
+testPage('restores the fork of a backup, and offers no deletion of it', 'backups', async (page) => {
+  const backupId = await openBackup(page);
+  await page
+    .getByRole('link', { name: `${backupId}-fork` })
+    .first()
+    .click();
+  await waitForText(page, 'This is the last state that both sides of a split shared.');
+  await findButton(page, 'Restore as new group…').first().waitFor();
+  assert.equal(await findButton(page, 'Delete…').count(), 0);
+  await saveScreenshots(page, 'backup-fork');
+  await findButton(page, 'Restore as new group…').first().click();
+  await page.getByLabel('Name of the new group').fill('at-fork');
+  await findButton(page, 'Restore as new group').click();
+  await page.locator('.notice.good').getByRole('link', { name: 'at-fork' }).waitFor();
+});
+
 testPage('keeps the last copy if the other one is deleted while the dialog is open', 'backups', async (page) => {
   const backupId = await openBackup(page);
   await cluster.runLocalCommand('link', 'set', '--link-rate', '10gbit');
@@ -78,4 +94,15 @@ testPage('restores no twin of a group that the other region has created during a
   await page.getByLabel('Name of the new group').fill('taken');
   await waitForText(page, 'Group taken exists in south.');
   assert.ok(await findButton(page, 'Restore as new group').isDisabled());
+});
+
+testPage('creates a backup on a group’s page', 'backups', async (page) => {
+  await page.getByRole('link', { name: 'orders', exact: true }).first().click();
+  await findButton(page, 'Create backup in south…').click();
+  await findButton(page, 'Create backup').click();
+  await page
+    .getByRole('table', { name: 'Backups' })
+    .getByText(/^south, epoch/)
+    .waitFor();
+  await saveScreenshots(page, 'backup-created');
 });

@@ -74,6 +74,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         restore_request_id: null,
         backup_in_peer: false,
         allow_unreachable_peer: false,
+        expire_after_seconds: null,
+        local_only: false,
       },
       ...(epochs && { confirmed_groups: epochs }),
       dry_run: dryRun,

@@ -19,6 +19,7 @@ const TWO_REGION_ACTIONS = [
   'pause_mirror',
   'resume_mirror',
   'delete_group',
+  'create_backup',
   'start_drill',
   'stop_drill',
   'hold_backup',

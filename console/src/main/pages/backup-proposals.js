@@ -57,3 +57,15 @@ export function listBackupProposals({ id, group, held, stored_in: region }, peer
   ];
   return proposals.flatMap((proposal) => (proposal ? { ...proposal, region, groupNames: [group], backupId: id } : []));
 }
+
+/** @param {string} group @param {string} region @returns {JobProposal} */
+export function createBackupProposal(group, region) {
+  return {
+    action: 'create_backup',
+    submitLabel: 'Create backup',
+    title: `Create a backup of ${group}`,
+    description: 'A snapshot of all its disks is kept in both regions until it is deleted. The servers keep running.',
+    region,
+    groupNames: [group],
+  };
+}

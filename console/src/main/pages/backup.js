@@ -18,6 +18,8 @@ export function BackupPage({ session, fleet, route: { id } }) {
   const { proposeJob, jobDialog } = useJobDialog(session);
   const copies = polls.flatMap((poll) => poll.data ?? []);
   const incompleteRegions = listIncompleteRegions(polls);
+  const ownerId = id.replace(/-fork$/, '');
+  const isFork = ownerId !== id;
   const group = fleet.groups.find(({ name }) => name === copies.at(0)?.group);
   // The last answer of an unreachable region does not prove that its copy still exists.
   const knownCopies = polls.map(({ region, data, isCurrent }) => ({ region, copy: isCurrent ? data : null }));
@@ -50,6 +52,7 @@ export function BackupPage({ session, fleet, route: { id } }) {
           { class: 'toolbar' },
           listBackupProposals(backup, peer, isActive)
             .filter(({ action }) => action !== 'copy_backup' || copyJobs.length === 0)
+            .filter(({ action }) => !isFork || action.startsWith('restore'))
             .map((proposal) => h('button', { onClick: () => proposeJob(proposal) }, `${proposal.submitLabel}…`)),
         ),
       session.isOperator &&
@@ -67,7 +70,20 @@ export function BackupPage({ session, fleet, route: { id } }) {
           h('code', null, `custody backup verify ${id}`),
           ' lists them.',
         ),
-      h('p', { class: 'muted' }, 'Read-only NBD exports: ', h('code', null, `backup:${id}/DISK`)),
+      h(
+        'p',
+        { class: 'muted' },
+        'Read-only NBD exports: ',
+        h('code', null, isFork ? `fork:${ownerId}/DISK` : `backup:${id}/DISK`),
+      ),
+      isSideOfSplit(backup) &&
+        h(
+          'p',
+          { class: 'muted' },
+          backup.fork_id
+            ? ['The disks at the fork: ', h(ItemLink, { section: 'backups', id: backup.fork_id })]
+            : 'This copy does not have the disks at the fork.',
+        ),
     );
   }
 
@@ -75,6 +91,14 @@ export function BackupPage({ session, fleet, route: { id } }) {
     Page,
     { title: id, parent: h(ParentLink, { section: 'backups', title: 'Backups' }), polls },
     jobDialog,
+    isFork &&
+      h(
+        Notice,
+        { tone: 'neutral', title: 'This is the last state that both sides of a split shared.' },
+        'It is held, copied and deleted with ',
+        h(ItemLink, { section: 'backups', id: ownerId }),
+        '.',
+      ),
     copyJobs.map((job) =>
       h(
         Notice,
@@ -102,9 +126,14 @@ async function listCopyJobs(client, backupId) {
     .filter((job) => job.results.some((result) => result.backup_id === backupId && isPending(result.outcome)));
 }
 
+/** @param {Schema<'BackupView'>} backup */
+function isSideOfSplit({ cause }) {
+  return cause === 'stand_down' || cause === 'peer_branch';
+}
+
 /** @param {{backup: Schema<'BackupView'>}} props */
 function LabelCard({ backup }) {
-  const defaultBase = backup.cause === 'stand_down' ? 'The fork' : 'Empty disks';
+  const defaultBase = isSideOfSplit(backup) || backup.cause === 'fork' ? 'The fork' : 'Empty disks';
   const disks = backup.spec.servers.flatMap((server) => server.disks);
   return h(
     Card,
@@ -119,7 +148,10 @@ function LabelCard({ backup }) {
         'Sealed (UTC)': formatTime(backup.seal_time_millis),
         'Compared with': backup.replaced_by ? h(ItemLink, { section: 'backups', id: backup.replaced_by }) : defaultBase,
         Diverged: formatBytes(backup.diverged_bytes),
-        Differing: backup.differing_bytes === null ? 'Not compared yet' : formatBytes(backup.differing_bytes),
+        Differing:
+          backup.differing_bytes === null && backup.cause !== 'manual'
+            ? 'Not compared yet'
+            : formatBytes(backup.differing_bytes),
         Disks: disks.map((disk) => `${disk.name} (${formatBytes(disk.size_bytes)})`).join(', '),
         'Export to files': h('code', null, `custody backup export ${backup.id} --output-directory DIR`),
       },

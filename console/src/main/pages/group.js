@@ -5,6 +5,7 @@ import { BackupTable } from '../components/backup-table.js';
 import { Card, Facts, ItemLink, Labels, Notice, ParentLink } from '../components/basics.js';
 import { StallNotices } from '../components/health.js';
 import { HistoryDrawing } from '../components/history-drawing.js';
+import { useJobDialog } from '../components/job-dialog.js';
 import { Page } from '../components/page.js';
 import { ServerNotices } from '../components/servers.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
@@ -25,6 +26,7 @@ import {
 import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { buildTimeline, isTruncated, MAX_EVENT_COUNT } from '../model/timeline.js';
 import { formatLink } from '../routes.js';
+import { createBackupProposal } from './backup-proposals.js';
 
 /** @import { Group } from '../model/fleet.js' */
 /** @typedef {Schema<'GroupDetail'> & import('../model/timeline.js').RegionHistory} GroupReport */
@@ -39,7 +41,7 @@ export function GroupPage({ session, fleet, route: { id: name } }) {
     { title: name, parent: h(ParentLink, { section: 'groups', title: 'Groups' }), polls },
     reports.length === 0
       ? h('p', { class: 'empty' }, describeEmptyList(incompleteRegions, 'such group', 'Neither region has this group.'))
-      : h(GroupContent, { name, reports, regions: fleet.regions, incompleteRegions }),
+      : h(GroupContent, { session, name, reports, regions: fleet.regions, incompleteRegions }),
     reports.length > 0 && h(Attachments, { session, group: name }),
   );
 }
@@ -54,8 +56,9 @@ async function readReport(client, name) {
   return detail && { ...detail, status: detail.group.status, events: history?.events ?? [] };
 }
 
-/** @param {{name: string, reports: GroupReport[], regions: string[], incompleteRegions: string[]}} props */
-function GroupContent({ name, reports, regions, incompleteRegions }) {
+/** @param {{session: import('../api/session.js').Session, name: string, reports: GroupReport[], regions: string[], incompleteRegions: string[]}} props */
+function GroupContent({ session, name, reports, regions, incompleteRegions }) {
+  const { proposeJob, jobDialog } = useJobDialog(session);
   const group = mergeGroup(name, new Map(reports.flatMap(({ region, status }) => (status ? [[region, status]] : []))));
   return h(
     Fragment,
@@ -107,6 +110,21 @@ function GroupContent({ name, reports, regions, incompleteRegions }) {
       }),
     ),
     h('h2', null, 'Backups'),
+    jobDialog,
+    session.isOperator &&
+      h(
+        'div',
+        { class: 'toolbar' },
+        reports
+          .filter(({ status }) => status?.state === 'active')
+          .map(({ region }) =>
+            h(
+              'button',
+              { onClick: () => proposeJob(createBackupProposal(name, region)) },
+              `Create backup in ${region}…`,
+            ),
+          ),
+      ),
     h(BackupTable, {
       backups: mergeBackups(reports.flatMap((report) => report.backups)),
       emptyText: describeEmptyList(incompleteRegions, 'backup', 'The group has no backup.'),

@@ -91,7 +91,7 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                 .toList();
     }
 
-    private static Map<String, String> findGroupLabels(Backup backup, GroupReply.Detail detail) {
+    static Map<String, String> findGroupLabels(Backup backup, GroupReply.Detail detail) {
         if (backup.cause() == Backup.Cause.DELETE_GROUP || (!backup.tracksDeletion() && isNameReused(backup, detail))) {
             return backup.spec().labels();
         }

@@ -70,16 +70,25 @@ final class BackupRoutes {
 
     private BackupView getBackup(String backupId) {
         String groupName = Names.findGroupOfBackup(backupId);
-        List<BackupView> backups = groupName == null || region.findPlacement(groupName) == null
-                ? List.of()
-                : BackupFinder.describeBackups(calls.joinAllPages(calls.readDetail(groupName)), region.getName());
-        return backups.stream()
-                .filter(backup -> backup.id().equals(backupId))
+        if (groupName == null || region.findPlacement(groupName) == null) {
+            throw createUnknownBackupError(backupId);
+        }
+        GroupReply.Detail detail = calls.joinAllPages(calls.readDetail(groupName));
+        Backup backup = detail.backups().stream()
+                .filter(label -> label.id().equals(Names.removeForkSuffix(backupId)))
                 .findFirst()
-                .orElseThrow(() -> new ApiException(
-                        ApiError.Code.UNKNOWN_BACKUP,
-                        "region %s has no backup \"%s\"; see `custody backup list`"
-                                .formatted(region.getName(), backupId)));
+                .orElseThrow(() -> createUnknownBackupError(backupId));
+        Backup label = Names.isForkId(backupId) ? backup.describeFork() : backup;
+        if (label == null) {
+            throw new ApiException(ApiError.Code.UNKNOWN_BACKUP, backup.describeMissingFork(region.getName()));
+        }
+        return BackupView.describeBackup(label, region.getName(), BackupFinder.findGroupLabels(backup, detail));
+    }
+
+    private ApiException createUnknownBackupError(String backupId) {
+        return new ApiException(
+                ApiError.Code.UNKNOWN_BACKUP,
+                "region %s has no backup \"%s\"; see `custody backup list`".formatted(region.getName(), backupId));
     }
 
     private BackupChanges listChanges(ApiCall call) {

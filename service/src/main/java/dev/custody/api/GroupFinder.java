@@ -160,8 +160,9 @@ final class GroupFinder {
                 selectGroups(selection, false, JOB_SELECTION).stream()
                         .filter(group -> !group.followsActivePeer())
                         .toList();
-            case PAUSE_MIRROR, RESUME_MIRROR, DELETE_GROUP ->
+            case PAUSE_MIRROR, RESUME_MIRROR, DELETE_GROUP, CREATE_BACKUP ->
                 selectByState(selection, state -> state != CustodyState.STANDBY);
+
             case START_DRILL -> selectByState(selection, state -> state == CustodyState.STANDBY);
             case STOP_DRILL -> selectDrills(selection, JOB_SELECTION);
             default -> filterGroups(selection, false, JOB_SELECTION, _ -> true);

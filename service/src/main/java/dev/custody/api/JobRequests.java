@@ -15,6 +15,7 @@ import dev.custody.model.Digests;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import java.util.regex.Pattern;
 /** Validates the body of a job submission, and reduces it to the parameters that a retry must repeat. */
 final class JobRequests {
     private static final Pattern CLIENT_USER = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
+    private static final Duration MAX_RETENTION = Duration.ofDays(36_500);
     private static final int MAX_ATTEMPT = 1_000_000;
     private static final Set<JobAction> BULK_BACKUP_ACTIONS =
             Set.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP, JobAction.COPY_BACKUP, JobAction.DELETE_BACKUP);
@@ -172,6 +174,15 @@ final class JobRequests {
         if (target.allowUnreachablePeer() && action != JobAction.RESTORE_IN_PLACE) {
             throw ApiException.createInvalidRequest(
                     "target.allow_unreachable_peer applies only to action restore_in_place");
+        }
+        Long retentionSeconds = target.expireAfterSeconds();
+        if ((retentionSeconds != null || target.localOnly()) && action != JobAction.CREATE_BACKUP) {
+            throw ApiException.createInvalidRequest(
+                    "target.expire_after_seconds and target.local_only apply only to action create_backup");
+        }
+        if (retentionSeconds != null && (retentionSeconds < 1 || retentionSeconds > MAX_RETENTION.toSeconds())) {
+            throw ApiException.createInvalidRequest("target.expire_after_seconds: %d is outside the range 1 to %d"
+                    .formatted(retentionSeconds, MAX_RETENTION.toSeconds()));
         }
         if (target.purge() && action != JobAction.DELETE_GROUP) {
             throw ApiException.createInvalidRequest("target.purge applies only to action delete_group");

@@ -25,6 +25,7 @@ final class JobViews {
             JobAction.PAUSE_MIRROR,
             JobAction.RESUME_MIRROR,
             JobAction.DELETE_GROUP,
+            JobAction.CREATE_BACKUP,
             JobAction.START_DRILL,
             JobAction.STOP_DRILL);
 

@@ -5,6 +5,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,6 +54,9 @@ final class ExportListing {
         }
         for (Backup backup : detail.backups()) {
             addDisks(status.name(), backup.spec(), backup.id());
+            if (backup.fork() != null) {
+                addDisks(status.name(), backup.fork().spec(), Names.formatForkId(backup.id()));
+            }
         }
         if (detail.hasMoreBackups()) {
             requestDetail(group, detail.backups().getLast().id());

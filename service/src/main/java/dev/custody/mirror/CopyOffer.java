@@ -25,4 +25,9 @@ public record CopyOffer(
         @Wire(6) boolean reseeded,
         @Wire(7) boolean automatic,
         @Wire(8) long dataBytes,
-        @Wire(9) @Nullable String restoreRequestId) {}
+        @Wire(9) @Nullable String restoreRequestId) {
+    /** Identifies the delta from the backup to its fork, which follows the copy {@code copyId} if the receiver lacks the fork. */
+    public static UUID deriveForkCopyId(UUID copyId) {
+        return new UUID(copyId.getMostSignificantBits(), ~copyId.getLeastSignificantBits());
+    }
+}

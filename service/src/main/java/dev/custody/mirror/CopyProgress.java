@@ -38,6 +38,10 @@ public record CopyProgress(
         AWAITING_COMPARISON,
         /** The copy was complete, and has been deleted since. */
         @Wire(8)
-        DELETED
+        DELETED,
+
+        /** The backup is stored, and the delta from it to its fork is staged below {@code stagedAddress}. */
+        @Wire(9)
+        STAGING_FORK
     }
 }

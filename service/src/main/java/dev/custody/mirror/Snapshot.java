@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.model.Backup;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
 import java.util.List;
@@ -28,5 +29,12 @@ public record Snapshot(
 
     public boolean isInitial() {
         return id.equals(INITIAL.id);
+    }
+
+    /** Returns null if the snapshot has no disks. */
+    public Backup.@Nullable Fork describeAsFork() {
+        return layout == null || layout.spec().describesDeletedGroup()
+                ? null
+                : new Backup.Fork(layout.spec(), layout.diskNames());
     }
 }

@@ -161,6 +161,12 @@ public final class SnapshotChain {
         editor.createLayer(headLayerId, parentLayerId);
     }
 
+    /** Continues the head in a new layer, so that the present one no longer changes. */
+    public void extendHead(long logIndex, LayerEditor editor) {
+        editor.createLayer(logIndex, headLayerId);
+        headLayerId = logIndex;
+    }
+
     public void writeHead(long timeMillis, LayerEditor editor) {
         oldestHeadWriteMillis = Math.min(oldestHeadWriteMillis, timeMillis);
         editor.writeBlocks(headLayerId);

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param deletedGroup null until the backup's group is deleted
  * @param changeList that of this region's copy; null in the labels of releases before 0.3.0
  * @param tracksDeletion whether {@code deletedGroup} is sure to be set; false in the labels of releases before 0.3.0
+ * @param fork null unless this region's copy retains the disks at the fork
+ * @param retentionMillis that of a recovery point; null if it does not expire
  */
 public record Backup(
         @Wire(1) @Stored("id") String id,
@@ -42,7 +44,9 @@ public record Backup(
         @Wire(18) @Stored("hasForkSpec") boolean hasForkSpec,
         @Wire(19) @Stored("deletedGroup") @Nullable DeletedGroup deletedGroup,
         @Wire(20) @Stored("changeList") @Nullable ChangeList changeList,
-        @Wire(21) @Stored("tracksDeletion") boolean tracksDeletion) {
+        @Wire(21) @Stored("tracksDeletion") boolean tracksDeletion,
+        @Wire(22) @Stored("fork") @Nullable Fork fork,
+        @Wire(23) @Stored("retentionMillis") @Nullable Long retentionMillis) {
     public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
 
     /**
@@ -55,6 +59,11 @@ public record Backup(
             @Wire(1) @Stored("labels") Map<String, String> labels,
             @Wire(2) @Stored("epoch") long epoch,
             @Wire(3) @Stored("estimated") boolean estimated) {}
+
+    /** The group at the fork. {@code diskNames} has its disks by number. */
+    public record Fork(
+            @Wire(1) @Stored("spec") GroupSpec spec,
+            @Wire(2) @Stored("diskNames") List<String> diskNames) {}
 
     public Backup {
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
@@ -97,7 +106,9 @@ public record Backup(
                 false,
                 null,
                 null,
-                false);
+                false,
+                null,
+                null);
     }
 
     /** How closely a region can list the ranges that the backup has changed, most precise first. None omits one. */
@@ -126,14 +137,33 @@ public record Backup(
         @Wire(3)
         @Stored("DRILL")
         DRILL,
-        /** The only kind that expires. */
+
         @Wire(4)
         @Stored("DELETE_GROUP")
         DELETE_GROUP,
         /** The newest snapshot that the peer mirrored during a split. Its seal time is when the peer took it. */
         @Wire(5)
         @Stored("PEER_BRANCH")
-        PEER_BRANCH
+        PEER_BRANCH,
+
+        /** Never stored or listed: the view of another backup's fork. See {@link #describeFork}. */
+        @Wire(6)
+        @Stored("FORK")
+        FORK,
+
+        /** A recovery point that an operator has created. */
+        @Wire(7)
+        @Stored("MANUAL")
+        MANUAL;
+
+        public boolean isSideOfSplit() {
+            return this == STAND_DOWN || this == PEER_BRANCH;
+        }
+
+        /** A recovery point is a snapshot of disks that remain in use. */
+        public boolean isRecoveryPoint() {
+            return this == MANUAL;
+        }
     }
 
     /**
@@ -141,7 +171,49 @@ public record Backup(
      * with no fork, and can be the last copy of its content whatever its {@code divergedBytes}.
      */
     public boolean equalsFork() {
-        return (cause == Cause.STAND_DOWN || cause == Cause.PEER_BRANCH) && divergedBytes == 0 && hasForkSpec;
+        return cause.isSideOfSplit() && divergedBytes == 0 && hasForkSpec;
+    }
+
+    /** Returns the label under which the fork is read, or null if this copy retains none. */
+    public @Nullable Backup describeFork() {
+        return fork == null
+                ? null
+                : new Backup(
+                        Names.formatForkId(id),
+                        group,
+                        region,
+                        epoch,
+                        spannedEpochs,
+                        forkSnapshot,
+                        forkTimeMillis,
+                        forkTimeMillis,
+                        requestId,
+                        operator,
+                        fork.spec(),
+                        0,
+                        0L,
+                        Cause.FORK,
+                        held,
+                        null,
+                        List.of(),
+                        true,
+                        deletedGroup,
+                        ChangeList.EXACT,
+                        tracksDeletion,
+                        null,
+                        null);
+    }
+
+    /** Explains why the copy in {@code regionName} has no {@link #fork}. */
+    public String describeMissingFork(String regionName) {
+        if (!cause.isSideOfSplit()) {
+            return "backup %s has no fork, because it is no side of a split".formatted(id);
+        }
+        // Only the initial snapshot has the time 0.
+        return forkTimeMillis == 0
+                ? "backup %s has no fork, because it was reseeded or its regions shared no snapshot".formatted(id)
+                : "the fork of backup %1$s is gone in %2$s. Next: custody backup show %1$s and, if the other region has the fork, custody backup copy %1$s --to %2$s"
+                        .formatted(id, regionName);
     }
 
     /** Returns whether the backup's group may have, or have last had, other labels than those that its region finds. */
@@ -156,11 +228,23 @@ public record Backup(
 
     /** Returns null for a backup that does not expire. */
     public @Nullable Long findExpiryTimeMillis() {
-        return cause == Cause.DELETE_GROUP && !held ? sealTimeMillis + DELETED_GROUP_RETENTION.toMillis() : null;
+        Long durationMillis = findRetentionMillis();
+        return durationMillis != null && !held ? sealTimeMillis + durationMillis : null;
+    }
+
+    /** Returns null for a backup that does not expire even without a hold. */
+    public @Nullable Long findRetentionMillis() {
+        return cause == Cause.DELETE_GROUP ? Long.valueOf(DELETED_GROUP_RETENTION.toMillis()) : retentionMillis;
+    }
+
+    /** A recovery point has nothing to be compared with, and reading all its data would be too costly. */
+    public boolean awaitsComparison() {
+        return differingBytes == null && !cause.isRecoveryPoint();
     }
 
     public Backup withState(long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld) {
-        return copyLabel(spec, newDivergedBytes, newDifferingBytes, newHeld, lostRanges, deletedGroup, changeList);
+        return copyLabel(
+                spec, newDivergedBytes, newDifferingBytes, newHeld, lostRanges, deletedGroup, changeList, fork);
     }
 
     private Backup copyLabel(
@@ -170,7 +254,8 @@ public record Backup(
             boolean newHeld,
             List<LostRange> newLostRanges,
             @Nullable DeletedGroup newDeletedGroup,
-            @Nullable ChangeList newChangeList) {
+            @Nullable ChangeList newChangeList,
+            @Nullable Fork newFork) {
         return new Backup(
                 id,
                 group,
@@ -192,23 +277,31 @@ public record Backup(
                 hasForkSpec,
                 newDeletedGroup,
                 newChangeList,
-                tracksDeletion);
+                tracksDeletion,
+                newFork,
+                retentionMillis);
     }
 
     public Backup withLostRanges(List<LostRange> newLostRanges) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, newLostRanges, deletedGroup, changeList);
+        return copyLabel(spec, divergedBytes, differingBytes, held, newLostRanges, deletedGroup, changeList, fork);
     }
 
     public Backup withSpec(GroupSpec newSpec) {
-        return copyLabel(newSpec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, changeList);
+        // Equal specs share one object.
+        Fork newFork = fork != null && fork.spec().equals(newSpec) ? new Fork(newSpec, fork.diskNames()) : fork;
+        return copyLabel(newSpec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, changeList, newFork);
     }
 
     public Backup withDeletedGroup(@Nullable DeletedGroup newDeletedGroup) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, newDeletedGroup, changeList);
+        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, newDeletedGroup, changeList, fork);
     }
 
     public Backup withChangeList(@Nullable ChangeList newChangeList) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, newChangeList);
+        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, newChangeList, fork);
+    }
+
+    public Backup withFork(@Nullable Fork newFork) {
+        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, changeList, newFork);
     }
 
     /** Returns {@link #changeList}, or for an earlier release's label what holds for any copy. A deletion's lists all its data. */

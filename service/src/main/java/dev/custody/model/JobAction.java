@@ -60,7 +60,12 @@ public enum JobAction {
     /** Keeps the newest snapshot that the peer mirrored during a split as a backup. */
     @Wire(17)
     @Stored("KEEP_BRANCH")
-    KEEP_BRANCH;
+    KEEP_BRANCH,
+
+    /** Keeps a snapshot of an active group's disks as a recovery point. */
+    @Wire(31)
+    @Stored("CREATE_BACKUP")
+    CREATE_BACKUP;
 
     public boolean isStandDown() {
         return this == RESYNC || this == RESEED;

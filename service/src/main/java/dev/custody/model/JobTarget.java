@@ -1,5 +1,6 @@
 package dev.custody.model;
 
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param restoreRequestId the restore in place, in the peer region, for which a backup is copied
  * @param backupInPeer whether the dry run of a restore in place assumes that the backup is first copied from the peer
  * @param allowUnreachablePeer whether a restore in place proceeds if the peer does not answer at its start
+ * @param expireAfterSeconds the retention of a new recovery point; null keeps it until it is deleted
+ * @param localOnly whether a new recovery point is not copied to the peer region
  */
 public record JobTarget(
         @Wire(1) @Stored("backupId") @Nullable String backupId,
@@ -25,11 +28,14 @@ public record JobTarget(
         @Wire(6) @Stored("allCopies") boolean allCopies,
         @Wire(7) @Stored("restoreRequestId") @Nullable String restoreRequestId,
         @Wire(8) @Stored("backupInPeer") boolean backupInPeer,
-        @Wire(9) @Stored("allowUnreachablePeer") boolean allowUnreachablePeer) {
+        @Wire(9) @Stored("allowUnreachablePeer") boolean allowUnreachablePeer,
+        @Wire(31) @Stored("expireAfterSeconds") @Nullable Long expireAfterSeconds,
+        @Wire(32) @Stored("localOnly") boolean localOnly) {
     public static final JobTarget NONE = new JobTarget(null, null, false);
     public static final JobTarget PURGE = new JobTarget(null, null, false, false, true);
 
-    public static final JobTarget ALL_COPIES = new JobTarget(null, null, false, false, false, true, null, false, false);
+    public static final JobTarget ALL_COPIES =
+            new JobTarget(null, null, false, false, false, true, null, false, false, null, false);
 
     public JobTarget(
             @Nullable String backupId,
@@ -37,7 +43,7 @@ public record JobTarget(
             boolean startServers,
             boolean requirePeerCopy,
             boolean purge) {
-        this(backupId, newGroup, startServers, requirePeerCopy, purge, false, null, false, false);
+        this(backupId, newGroup, startServers, requirePeerCopy, purge, false, null, false, false, null, false);
     }
 
     public JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
@@ -54,7 +60,9 @@ public record JobTarget(
                 allCopies,
                 restoreRequestId,
                 backupInPeer,
-                allowUnreachablePeer);
+                allowUnreachablePeer,
+                expireAfterSeconds,
+                localOnly);
     }
 
     public JobTarget withUnreachablePeerAllowed(boolean allowed) {
@@ -67,15 +75,32 @@ public record JobTarget(
                 allCopies,
                 restoreRequestId,
                 backupInPeer,
-                allowed);
+                allowed,
+                expireAfterSeconds,
+                localOnly);
     }
 
     public static JobTarget selectBackupForRestore(String backupId, String restoreRequestId) {
-        return new JobTarget(backupId, null, false, false, false, false, restoreRequestId, false, false);
+        return new JobTarget(backupId, null, false, false, false, false, restoreRequestId, false, false, null, false);
     }
 
     public static JobTarget selectBackupInPeer(String backupId) {
-        return new JobTarget(backupId, null, false, false, false, false, null, true, false);
+        return new JobTarget(backupId, null, false, false, false, false, null, true, false, null, false);
+    }
+
+    public static JobTarget describeRecoveryPoint(@Nullable Duration retention, boolean localOnly) {
+        return new JobTarget(
+                null,
+                null,
+                false,
+                false,
+                false,
+                false,
+                null,
+                false,
+                false,
+                retention == null ? null : retention.toSeconds(),
+                localOnly);
     }
 
     public static JobTarget selectBackup(String backupId) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Names {
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}(\\.drill)?");
     private static final String DRILL_SUFFIX = ".drill";
+    private static final String FORK_SUFFIX = "-fork";
     private static final String ROW_SEPARATOR = "#";
     private static final Pattern BACKUP_ID = Pattern.compile(".+\\.e\\d+-[0-9a-f]{8}");
     private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
@@ -92,6 +93,25 @@ public final class Names {
 
     public static boolean isBackupId(String text) {
         return BACKUP_ID.matcher(text).matches();
+    }
+
+    /** Returns the ID under which a backup's fork is read and restored like a backup. */
+    public static String formatForkId(String backupId) {
+        return backupId + FORK_SUFFIX;
+    }
+
+    public static boolean isForkId(String backupId) {
+        return backupId.endsWith(FORK_SUFFIX);
+    }
+
+    /** Returns the ID of the backup that retains a fork. Any other ID is unchanged. */
+    public static String removeForkSuffix(String backupId) {
+        return isForkId(backupId) ? backupId.substring(0, backupId.length() - FORK_SUFFIX.length()) : backupId;
+    }
+
+    /** Returns the NBD export name of a disk of a backup or a fork. */
+    public static String formatBackupExport(String backupId, String diskName) {
+        return (isForkId(backupId) ? "fork:" : "backup:") + removeForkSuffix(backupId) + "/" + diskName;
     }
 
     /** Returns the group name in {@code backupId}, or null if the ID is malformed. */

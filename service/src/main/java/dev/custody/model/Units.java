@@ -26,7 +26,7 @@ public final class Units {
     private static final Map<String, Long> RATE_UNITS =
             Map.of("bit", 1L, "kbit", 1_000L, "mbit", 1_000_000L, "gbit", 1_000_000_000L);
     private static final Map<String, Long> DURATION_UNITS =
-            Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "min", 60_000L, "h", 3_600_000L);
+            Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
     private static final String[] SIZE_SUFFIXES = {"KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
 
     private Units() {}

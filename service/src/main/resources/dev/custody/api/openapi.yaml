@@ -616,7 +616,7 @@ components:
       type: string
       enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, delete_group, start_drill,
              stop_drill, hold_backup, unhold_backup, delete_backup, copy_backup, restore_in_place, restore_as_group,
-             keep_branch]
+             keep_branch, create_backup]
     JobTarget:
       type: object
       additionalProperties: false
@@ -650,6 +650,13 @@ components:
           type: boolean
         allow_unreachable_peer:
           description: Lets restore_in_place start although the peer does not answer, and may have taken the group over
+          type: boolean
+        expire_after_seconds:
+          description: For create_backup, the time after which the backup expires. Null keeps it until it is deleted
+          type: [integer, 'null']
+          format: int64
+        local_only:
+          description: Keeps create_backup from copying the backup to the peer region
           type: boolean
     ApiError:
       type: object
@@ -735,7 +742,7 @@ components:
         request_id: {type: string}
         operator: {type: string}
         spec: {$ref: '#/components/schemas/GroupSpec'}
-        cause: {type: string, enum: [stand_down, restore_in_place, delete_group, peer_branch]}
+        cause: {type: string, enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, fork]}
         held: {type: boolean}
         stored_in:
           description: The region that holds this backup or copy
@@ -744,7 +751,7 @@ components:
           description: For cause restore_in_place, the backup that was restored, with which both sizes compare this one
           type: [string, 'null']
         expiry_time_millis:
-          description: The earliest time of expiry. Null unless the cause is delete_group and the backup is not held
+          description: The earliest time of expiry. Null if the backup is held or does not expire
           type: [integer, 'null']
           format: int64
         lost_ranges:
@@ -765,6 +772,11 @@ components:
           description: How closely this copy lists the backup's changes. A superset also holds the other side's ranges
           type: string
           enum: [exact, superset, whole_disks]
+        fork_id:
+          description: >-
+            The ID under which the disks at the fork are shown, downloaded and restored like a backup. Null unless this
+            copy retains them
+          type: [string, 'null']
     LostRange:
       type: object
       properties:

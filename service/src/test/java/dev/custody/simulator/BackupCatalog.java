@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.model.Backup;
 import dev.custody.model.LostRange;
+import dev.custody.model.Names;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -48,6 +49,10 @@ final class BackupCatalog {
     Content getContent(String backupId) {
         assertThat(contentsById).as("backups that were listed").containsKey(backupId);
         return contentsById.get(backupId);
+    }
+
+    boolean wasRead(String backupId) {
+        return contentsById.containsKey(backupId);
     }
 
     /** A label may list no other range as lost. */
@@ -96,10 +101,13 @@ final class BackupCatalog {
                 label.withState(0, null, false)
                         .withLostRanges(List.of())
                         .withDeletedGroup(null)
-                        .withChangeList(null),
+                        .withChangeList(null)
+                        .withFork(null),
                 version);
+        String ownerId = Names.removeForkSuffix(label.id());
+        boolean isBranch = contentsById.getOrDefault(ownerId, content).label().cause() == Backup.Cause.PEER_BRANCH;
         // A branch's backup can be deleted and kept again, under the same ID, by another request.
-        String[] requestFields = label.cause() == Backup.Cause.PEER_BRANCH && deletionIds.contains(label.id())
+        String[] requestFields = isBranch && deletionIds.contains(ownerId)
                 ? new String[] {"label.requestId", "label.operator"}
                 : new String[0];
         assertThat(content)
@@ -108,6 +116,6 @@ final class BackupCatalog {
                 .withEqualsForType(Objects::equals, Version.class)
                 .ignoringFields(requestFields)
                 .isEqualTo(contentsById.computeIfAbsent(label.id(), _ -> content));
-        return true;
+        return label.fork() == null || tryRead(site, label.describeFork());
     }
 }

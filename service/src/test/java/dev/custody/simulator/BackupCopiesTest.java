@@ -303,7 +303,9 @@ final class BackupCopiesTest {
     @ValueSource(booleans = {false, true})
     void omitsNoChangeInCopyWithoutFork(boolean restoresBackup) {
         var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
-        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.link.setDropFilter(BackupFixture.createForkChunkFilter());
+        startJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.awaitStatus(fixture.south, status -> status.backupCount() == 1);
         if (restoresBackup) {
             completeJob(fixture.south, JobAction.RESTORE_IN_PLACE, fixture.selectBackup());
             fixture.pair.awaitMirrored(fixture.south, GROUP_NAME);
@@ -311,7 +313,8 @@ final class BackupCopiesTest {
         assertThat(findLabel(fixture.north, fixture.backupId).changeList()).isEqualTo(Backup.ChangeList.EXACT);
 
         completeJob(fixture.north, JobAction.DELETE_BACKUP, fixture.selectBackup());
-        completeJob(fixture.south, JobAction.COPY_BACKUP, fixture.selectBackup());
+        startJob(fixture.south, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.awaitStatus(fixture.north, status -> status.backupCount() == 1);
 
         assertThat(findLabel(fixture.north, fixture.backupId).changeList())
                 .isEqualTo(restoresBackup ? Backup.ChangeList.WHOLE_DISKS : Backup.ChangeList.SUPERSET);

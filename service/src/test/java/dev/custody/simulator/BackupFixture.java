@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
@@ -14,9 +15,14 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.transport.Message;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A resolved split in which each side wrote a range of its own. South survived, and north holds the backup. */
 final class BackupFixture {
@@ -108,6 +114,19 @@ final class BackupFixture {
         CommandResult result = site.runJob(GROUP_NAME, action, checksClients(action), target);
         assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
         return result;
+    }
+
+    /** Returns a filter that matches the chunks of a fork that follows its backup's copy. It must see that copy's chunks too. */
+    static Predicate<Message> createForkChunkFilter() {
+        Set<UUID> copyIds = new HashSet<>();
+        return message -> {
+            if (!(message instanceof MirrorMessage.DeltaChunk chunk
+                    && chunk.delta().isBackupCopy())) {
+                return false;
+            }
+            copyIds.add(chunk.delta().targetId());
+            return copyIds.contains(chunk.delta().baseId());
+        };
     }
 
     /** Returns null if the region does not store the backup. */

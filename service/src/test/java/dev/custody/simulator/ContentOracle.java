@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.Job;
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
+import dev.custody.mirror.Snapshot;
 import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.simulator.SessionRecorder.Claim;
 import dev.custody.simulator.SessionRecorder.Session;
@@ -150,8 +152,10 @@ final class ContentOracle {
                     claimHandover(region.getJob(event.requestId()));
                     releaseCustody();
                 }
+                case "create_backup" -> checkRecoveryPoint(event);
                 case "stand_down" -> {
                     checkBackup(event);
+                    checkFork(event);
                     expectation = Expectation.UNKNOWN;
                 }
                 case "restore_in_place" -> {
@@ -214,6 +218,46 @@ final class ContentOracle {
             if (backup.version() != null || !expectation.exact().isEmpty()) {
                 checkImage("backup " + label.id(), label.epoch(), backup.version(), label.spec());
             }
+        }
+
+        /** The fork is the newest version that both sides include, unless a restore or a creation has replaced it on one. */
+        private void checkFork(HistoryEvent standDown) {
+            BackupCatalog.Content backup = backups.getContent(
+                    RegionRecord.getResult(region.getJob(standDown.requestId())).backupId());
+            if (backup.label().forkSnapshot().equals(Snapshot.INITIAL.id())
+                    || wasReplaced(
+                            Math.max(
+                                    1,
+                                    backup.label().spannedEpochs().stream()
+                                                    .findFirst()
+                                                    .orElse(0L)
+                                            - 1),
+                            standDown.epoch())) {
+                return;
+            }
+            regions.stream()
+                    .flatMap(side -> side.sessions().stream())
+                    .filter(session -> session.epoch() == standDown.epoch() && backup.version() != null)
+                    .forEach(session -> assertThat(backups.getContent(
+                                            Names.formatForkId(backup.label().id()))
+                                    .version())
+                            .as("the fork of backup %s", backup.label().id())
+                            .isEqualTo(backup.version().findCommonAncestor(session.found())));
+        }
+
+        /** A point holds every write that its history had acknowledged before the request. */
+        private void checkRecoveryPoint(HistoryEvent creation) {
+            Job job = region.getJob(creation.requestId());
+            BackupCatalog.Content point =
+                    backups.getContent(RegionRecord.getResult(job).backupId());
+            var observation = new Observation("point " + point.label().id(), creation.epoch(), point.version());
+            checkOwnership(observation);
+            region.sessions().stream()
+                    .filter(session -> session.epoch() == creation.epoch())
+                    .map(session -> session.acknowledged()
+                            .findAcknowledgedBefore(job.definition().submitTimeMillis()))
+                    .forEach(version ->
+                            checkClaim(new Claim(creation.epoch(), 0, version, "an acknowledgement"), observation));
         }
 
         /** The backup of a restore may show 0 B only if it equals what replaced it. */

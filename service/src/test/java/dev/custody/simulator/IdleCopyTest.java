@@ -8,10 +8,12 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.transport.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -54,8 +56,9 @@ final class IdleCopyTest {
         pair.scheduler.runFor(Duration.ofMinutes(1));
 
         List<Long> startAddresses = new ArrayList<>();
+        Predicate<Message> isForkChunk = BackupFixture.createForkChunkFilter();
         pair.link.setDropFilter(message -> {
-            if (message instanceof DeltaChunk chunk && chunk.delta().isBackupCopy()) {
+            if (message instanceof DeltaChunk chunk && chunk.delta().isBackupCopy() && !isForkChunk.test(chunk)) {
                 startAddresses.add(chunk.startAddress());
             }
             return false;

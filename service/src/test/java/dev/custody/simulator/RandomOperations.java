@@ -70,6 +70,7 @@ final class RandomOperations {
             case 27 -> purgeGroup(site, groupName);
             case 28, 29 -> createIfDeleted(site);
             case 30 -> site.clients().values().forEach(DiskClient::disconnect);
+            case 31 -> submitInBothRegions(groupName, JobAction.CREATE_BACKUP);
             default -> useBackup(site, groupName);
         }
     }
@@ -163,7 +164,11 @@ final class RandomOperations {
         for (int remaining = 1 + random.nextInt(2); remaining > 0 && backups.tryReadOnce(site, backup); remaining--) {
             JobAction action = BACKUP_ACTIONS.get(random.nextInt(BACKUP_ACTIONS.size()));
             String newGroup = random.nextInt(3) == 0 ? spec.name() : cloneName;
-            var target = new JobTarget(backup.id(), action == JobAction.RESTORE_AS_GROUP ? newGroup : null, false);
+            String forkId = Names.formatForkId(backup.id());
+            boolean restoresFork =
+                    BackupFixture.checksClients(action) && backups.wasRead(forkId) && random.nextInt(3) == 0;
+            var target = new JobTarget(
+                    restoresFork ? forkId : backup.id(), action == JobAction.RESTORE_AS_GROUP ? newGroup : null, false);
             submitBackupJob(
                     site, new JobParameters(action, BackupFixture.checksClients(action), groupName, target), detail);
             deployment.runUpTo(50);

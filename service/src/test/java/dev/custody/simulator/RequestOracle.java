@@ -85,7 +85,12 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
     /** A copy and a deletion of one backup have no known order, so either outcome is legal then. */
     private void checkBackupList() {
         Set<String> expectedIds = local
-                .listDoneJobs(JobAction.RESYNC, JobAction.RESEED, JobAction.RESTORE_IN_PLACE, JobAction.KEEP_BRANCH)
+                .listDoneJobs(
+                        JobAction.RESYNC,
+                        JobAction.RESEED,
+                        JobAction.RESTORE_IN_PLACE,
+                        JobAction.KEEP_BRANCH,
+                        JobAction.CREATE_BACKUP)
                 .stream()
                 .map(job -> getResult(job).backupId())
                 .collect(Collectors.toSet());
@@ -95,7 +100,7 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
         expectedIds.addAll(listTargetIds(peer.listDoneJobs(JobAction.COPY_BACKUP)));
         expectedIds.removeAll(listTargetIds(local.listDoneJobs(JobAction.DELETE_BACKUP)));
         Set<String> allowedIds = new HashSet<>(expectedIds);
-        peer.listDoneJobs(JobAction.RESYNC, JobAction.RESEED)
+        peer.listDoneJobs(JobAction.RESYNC, JobAction.RESEED, JobAction.CREATE_BACKUP)
                 .forEach(job -> allowedIds.add(getResult(job).backupId()));
         local.detail().backups().stream()
                 .filter(this::isBranchOfDeletedBackup)

@@ -192,6 +192,11 @@ public final class ApiClient {
         return findResource(formatBackupPath(backupId), BackupView.class);
     }
 
+    /** Throws the reason if this region's copy of the backup has no fork. */
+    public BackupView getFork(String backupId) {
+        return sendRequest(formatBackupPath(Names.formatForkId(backupId)), null, BackupView.class);
+    }
+
     BackupChanges listBackupChanges(String backupId, String diskName, long offset) {
         return sendRequest(
                 "%s/disks/%s/changes?offset=%s"

@@ -229,6 +229,16 @@ public final class ClusterClient {
                 .toList();
     }
 
+    /** Returns the fork of the preferred copy that has one. Throws the reason if none has. */
+    public BackupView getFork(String backupId) {
+        List<BackupView> copies = listBackupCopies(backupId);
+        BackupView copy = copies.stream()
+                .filter(candidate -> candidate.forkId() != null)
+                .findFirst()
+                .orElse(copies.getFirst());
+        return getRegion(copy.storedIn()).getFork(backupId);
+    }
+
     /** Introduces each region to the other. Repeating it, also after a failure halfway, is harmless. */
     public List<RegionView> pairRegions() {
         // A region that is already paired goes first: if it refuses, the other stays unpaired.

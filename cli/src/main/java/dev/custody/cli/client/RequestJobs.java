@@ -36,6 +36,7 @@ public record RequestJobs(
             JobAction.PAUSE_MIRROR,
             JobAction.RESUME_MIRROR,
             JobAction.DELETE_GROUP,
+            JobAction.CREATE_BACKUP,
             JobAction.START_DRILL,
             JobAction.STOP_DRILL,
             JobAction.HOLD_BACKUP,

@@ -5,13 +5,15 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "backup",
-        description = "Inspect, export, restore and delete divergence backups.",
+        description = "Create, inspect, export, restore and delete backups.",
         subcommands = {
+            BackupCreateCommand.class,
             BackupListCommand.class,
             BackupShowCommand.class,
             BackupChangesCommand.class,
             BackupVerifyCommand.class,
             BackupExportCommand.class,
+            BackupRunCommand.class,
             BackupRestoreCommand.class,
             BackupCopyCommand.class,
             BackupKeepBranchCommand.class,

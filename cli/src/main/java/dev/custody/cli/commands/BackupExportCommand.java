@@ -32,17 +32,25 @@ final class BackupExportCommand extends BackupReadCommand {
                     "Where to create DISK.raw and manifest.json: in DIR for a single ID, and otherwise in DIR/ID. No existing file is replaced.")
     private Path outputDirectory;
 
+    @Option(
+            names = "--fork",
+            description =
+                    "Export the disks as they were at the fork, the last state that both sides shared. Its ID is ID-fork.")
+    private boolean fork;
+
     @Override
     int runCommand(ClusterClient cluster) throws IOException {
         if (!selectionOptions.isSingleId()) {
             return exportSelection(cluster);
         }
         ProgressPrinter progress = new ProgressPrinter(output);
+        ClusterClient regions = regionFilter.restrictClient(cluster);
+        String backupId = selectionOptions.ids.getFirst();
         ExportManifest manifest = new BackupExporter(
-                        regionFilter.restrictClient(cluster),
+                        regions,
                         output::printWarning,
                         receivedBytes -> progress.printProgress(formatBytes(receivedBytes) + " exported"))
-                .exportBackup(selectionOptions.ids.getFirst(), outputDirectory);
+                .exportBackup(fork ? regions.getFork(backupId).id() : backupId, outputDirectory);
         output.printResult(manifest, () -> formatFiles(manifest));
         if (manifest.label().lostRanges().isEmpty()) {
             return ExitCode.DONE;
@@ -59,13 +67,14 @@ final class BackupExportCommand extends BackupReadCommand {
                 .forEach(
                         backup -> backups.merge(backup.id(), backup, BinaryOperator.minBy(BackupView.PREFERRED_FIRST)));
         Directories.createDurably(outputDirectory);
+        ClusterClient regions = cluster.restrictToAnsweredRegions(listing.source());
         return readBackups(
                 List.copyOf(backups.values()),
                 listing.isComplete()
                         || backups.keySet()
                                 .equals(selectionOptions.requireSelection().ids()),
-                (backup, progressListener) -> exportToSubdirectory(
-                        cluster.restrictToAnsweredRegions(listing.source()), backup, progressListener));
+                (backup, progressListener) ->
+                        exportToSubdirectory(regions, fork ? regions.getFork(backup.id()) : backup, progressListener));
     }
 
     /** Keeps a finished export, so that repeating the command resumes it. */

@@ -27,7 +27,7 @@ import picocli.CommandLine.Mixin;
 /** A command that reads the data of any number of backups. One backup's failure does not stop the others. */
 abstract class BackupReadCommand extends ClusterCommand {
     /** A small backup's time is mostly round trips and syncs, which then overlap. */
-    private static final int CONCURRENT_READ_COUNT = 8;
+    static final int CONCURRENT_READ_COUNT = 8;
 
     /** {@code complete} is false if a region or group did not answer, so that backups may be missing. */
     record BatchDocument(List<Result> results, boolean complete) {}
@@ -56,6 +56,10 @@ abstract class BackupReadCommand extends ClusterCommand {
         return listing;
     }
 
+    int getConcurrency() {
+        return CONCURRENT_READ_COUNT;
+    }
+
     /** Prints progress and the result, and returns the exit code. */
     final int readBackups(List<BackupView> backups, boolean isComplete, Reader reader) {
         List<Result> results = runReaders(backups, reader);
@@ -81,7 +85,7 @@ abstract class BackupReadCommand extends ClusterCommand {
                 .<Callable<Result>>map(backup -> () -> runReader(backup, reader, progress))
                 .toList();
         // Closing waits for interrupted readers, which delete their partial files.
-        try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_READ_COUNT)) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(getConcurrency())) {
             return executor.invokeAll(tasks).stream()
                     .map(BackgroundTasks::awaitResult)
                     .toList();
@@ -123,8 +127,11 @@ abstract class BackupReadCommand extends ClusterCommand {
         synchronized void addWork(int newFinishedCount, long newBytes) {
             finishedCount += newFinishedCount;
             readBytes += newBytes;
-            printer.printProgress("%d of %s, %s read"
-                    .formatted(finishedCount, formatCount(backupCount, "backup"), formatBytes(readBytes)));
+            printer.printProgress("%d of %s%s"
+                    .formatted(
+                            finishedCount,
+                            formatCount(backupCount, "backup"),
+                            readBytes == 0 ? "" : ", " + formatBytes(readBytes) + " read"));
         }
     }
 }

@@ -49,6 +49,12 @@ final class BackupRestoreCommand extends BackupJobCommand {
                     "Restore although unmanaged NBD clients are attached or could reconnect, or a node does not answer.")
     private boolean force;
 
+    @Option(
+            names = "--fork",
+            description =
+                    "Restore the disks and the spec as they were at the fork, the last state that both sides shared.")
+    private boolean fork;
+
     @Mixin
     private RegionFilter regionFilter;
 
@@ -80,6 +86,14 @@ final class BackupRestoreCommand extends BackupJobCommand {
     @Override
     int runCommand(ClusterClient cluster) {
         ClusterClient candidates = regionFilter.restrictClient(cluster);
+        if (fork) {
+            // A repeated request gets its result even if the backup has been deleted since.
+            backupId = findRegionOfRequest(candidates).isPresent()
+                    ? Names.formatForkId(backupId)
+                    : (destination.inPlace ? cluster : candidates)
+                            .getFork(backupId)
+                            .id();
+        }
         if (!destination.inPlace) {
             JobRunner.Order order = createOrder(
                     JobAction.RESTORE_AS_GROUP,

@@ -8,6 +8,7 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.model.LostRange;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,6 +61,17 @@ final class BackupShowCommand extends ClusterCommand {
                 .addRow("Request ID", backup.requestId())
                 .addRow("Operator", backup.operator())
                 .addRow("NBD export", "backup:" + backup.id() + "/DISK")
+                .addRow("Fork export", formatForkExport(merged))
                 .formatRows();
+    }
+
+    private static String formatForkExport(MergedBackup backup) {
+        List<String> regionNames = backup.copies().stream()
+                .filter(copy -> copy.forkId() != null)
+                .map(MergedBackup.Copy::storedIn)
+                .toList();
+        return regionNames.isEmpty()
+                ? "none; no copy retains a fork"
+                : "fork:%s/DISK in %s".formatted(backup.label().id(), String.join(", ", regionNames));
     }
 }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup across both regions.
@@ -15,7 +16,11 @@ import java.util.stream.Collectors;
  * @param label that of the first of {@code copies}, which is the original if its region answered
  */
 record MergedBackup(@JsonUnwrapped BackupView label, List<Copy> copies) {
-    record Copy(String storedIn, boolean held, List<LostRange> lostRanges) {}
+    record Copy(
+            String storedIn,
+            boolean held,
+            List<LostRange> lostRanges,
+            @Nullable String forkId) {}
 
     /** Returns one entry for each ID, in the order of {@code views}. */
     static List<MergedBackup> mergeViews(List<BackupView> views) {
@@ -46,7 +51,7 @@ record MergedBackup(@JsonUnwrapped BackupView label, List<Copy> copies) {
         return new MergedBackup(
                 originalFirst.getFirst(),
                 originalFirst.stream()
-                        .map(view -> new Copy(view.storedIn(), view.held(), view.lostRanges()))
+                        .map(view -> new Copy(view.storedIn(), view.held(), view.lostRanges(), view.forkId()))
                         .toList());
     }
 }

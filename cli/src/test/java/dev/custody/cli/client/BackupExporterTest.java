@@ -84,7 +84,8 @@ class BackupExporterTest {
                         false,
                         Map.of(),
                         false,
-                        Backup.ChangeList.EXACT));
+                        Backup.ChangeList.EXACT,
+                        null));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             new SparseStreamWriter(stream, 1L << 30).writeEnd();

@@ -76,6 +76,7 @@ class ReleasedDataIT {
         assertBackup(SOUTH, "copying", "first-resync");
         assertBackup(NORTH, "staged", "staged-resync");
         assertBackup(NORTH, "split", "last-resync");
+        assertForks();
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
         boolean recordsWriters = !List.of("0.1.0.tar.xz", "0.2.0.tar.xz")
                 .contains(archive.getFileName().toString());
@@ -89,6 +90,22 @@ class ReleasedDataIT {
         }
         cluster.runCustody("failover", "restored", "--to", SOUTH, "--yes").assertSuccess();
         assertContent(SOUTH, "restored/data", "restored.north");
+    }
+
+    /** The fork has 2 MiB of data. Both sides then wrote from 1001 KiB on, and south only from 1130 KiB on. */
+    private void assertForks() throws IOException {
+        int unchangedBytes = 1130 << 10;
+        for (List<String> copy :
+                List.of(List.of(NORTH, "resolved"), List.of(NORTH, "copying"), List.of(SOUTH, "copying"))) {
+            String backupId =
+                    findBackup(copy.getFirst(), copy.getLast()).required("id").asText();
+            byte[] survivor = Files.readAllBytes(getExpectedImage(copy.getLast() + ".south"));
+            try (NbdClient fork = cluster.connectExport(copy.getFirst(), "fork:%s/data".formatted(backupId))) {
+                assertThat(Arrays.mismatch(fork.read(0, 2 * MIB), survivor))
+                        .as("first offset at which the fork of %s differs from the survivor", copy)
+                        .isEqualTo(unchangedBytes);
+            }
+        }
     }
 
     /** The link stays cut, so that the stored state is read before any transfer resumes. */

@@ -65,9 +65,8 @@ class RunbookIT {
         assertBlock(NORTH, "reports", NORTH);
         assertBlock(SOUTH, "billing", SOUTH);
 
-        Files.copy(getFile("south/orders/orders.db"), getFile("survivor.db"));
-        runSection(2);
-        assertThat(Files.readAllLines(getFile("missing-orders.csv"))).containsExactly("id,item", "2,north");
+        assertThat(runSection(2).stdout().replace("\"", "").lines().filter(line -> line.startsWith("orders,")))
+                .containsExactly("orders,insert,yes,{id:2},,{id:2,item:north},{id:2,item:south}");
 
         runSection(3);
         assertBlock(SOUTH, "billing", NORTH);
@@ -141,13 +140,14 @@ class RunbookIT {
     private void stageIncident() throws Exception {
         Path groupFile = cluster.writeGroupFile("""
                 groups:
-                  - {name: orders, active_region: north, servers: [{name: db, disks: [{name: db-data, size: 16MiB}]}]}
+                  - {name: orders, active_region: north, labels: {database: sqlite}, servers: [{name: db, disks: [{name: db-data, size: 16MiB}]}]}
                   - {name: billing, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
                   - {name: reports, active_region: north, labels: {tier: batch}, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
                   - {name: invoices, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB}]}]}
                 """ + fleet.formatDefinitions());
         cluster.runCustody("group", "apply", "-f", groupFile.toString()).assertSuccess();
-        cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
+        writeOrders(NORTH, "before");
+        cluster.runCustody("group", "wait", "--all", "--for", "mirrored").assertSuccess();
         cluster.connectLink().cutLink();
         cluster.runCustody("takeover", "orders", "billing", "reports", "--region", SOUTH, "--force")
                 .assertSuccess();
@@ -155,24 +155,24 @@ class RunbookIT {
         for (String region : List.of(NORTH, SOUTH)) {
             writeBlock(region, "billing", region);
             writeBlock(region, "reports", region);
-            writeOrders(region);
+            writeOrders(region, region);
         }
         cluster.connectLink().healLink();
     }
 
     /** Both sides give ID 2 to their own order. North's is only in the write-ahead log, as after a power loss. */
-    private void writeOrders(String region) throws Exception {
-        Files.createDirectories(getFile(region + "/orders"));
+    private void writeOrders(String region, String newestItem) throws Exception {
+        Files.createDirectories(getFile(newestItem + "/orders"));
         runProgram(
                 "sqlite3",
-                region + "/orders/orders.db",
+                newestItem + "/orders/orders.db",
                 "PRAGMA journal_mode=WAL",
-                "CREATE TABLE orders(id INTEGER PRIMARY KEY, item TEXT); INSERT INTO orders(item) VALUES ('before')",
+                "CREATE TABLE orders(id INTEGER PRIMARY KEY, item TEXT UNIQUE); INSERT INTO orders(item) VALUES ('before')",
                 "PRAGMA wal_checkpoint(TRUNCATE)",
                 ".dbconfig no_ckpt_on_close " + (region.equals(NORTH) ? "on" : "off"),
-                "INSERT INTO orders(item) VALUES ('%s')".formatted(region));
-        runProgram("mke2fs", "-q", "-t", "ext4", "-d", region, region + ".img", "16M");
-        runProgram("nbdcopy", "--flush", region + ".img", cluster.getExportUrl(region, "orders/db-data"));
+                "INSERT OR IGNORE INTO orders(item) VALUES ('%s')".formatted(newestItem));
+        runProgram("mke2fs", "-q", "-t", "ext4", "-d", newestItem, newestItem + ".img", "16M");
+        runProgram("nbdcopy", "--flush", newestItem + ".img", cluster.getExportUrl(region, "orders/db-data"));
     }
 
     private CommandOutput runSection(int number) throws Exception {
@@ -183,7 +183,10 @@ class RunbookIT {
                 .results()
                 .map(block -> block.group(1))
                 .collect(Collectors.joining());
-        script = EXAMPLE_BACKUP_ID.matcher(script).replaceFirst(FIRST_LISTED_BACKUP_ID);
+        script = EXAMPLE_BACKUP_ID
+                .matcher(script)
+                .replaceFirst(FIRST_LISTED_BACKUP_ID)
+                .replace("/opt/custody", archive.root().toString());
         Path configurationFile = cluster.getLocalCluster().getLayout().getClientConfigurationFile();
         return runProgram(
                 "bash",

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -137,6 +136,9 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     }
 
     private static String[] appendArguments(String[] arguments, String... extraArguments) {
-        return Stream.concat(Stream.of(arguments), Stream.of(extraArguments)).toArray(String[]::new);
+        List<String> allArguments = new ArrayList<>(List.of(arguments));
+        int endOfOptions = allArguments.contains("--") ? allArguments.indexOf("--") : arguments.length;
+        allArguments.addAll(endOfOptions, List.of(extraArguments));
+        return allArguments.toArray(String[]::new);
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.LostRange;
+import dev.custody.model.Names;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupLabels the labels that the backup's group has now, or had when it was deleted
  * @param groupLabelsEstimated see {@link Backup#hasEstimatedGroupLabels}
  * @param spec the group at the seal; {@link GroupSpec#listDisks} lists the backup's disks
+ * @param forkId the ID under which the disks at the fork are read and restored; null unless this copy retains them
  */
 public record BackupView(
         String id,
@@ -43,7 +45,8 @@ public record BackupView(
         boolean empty,
         Map<String, String> groupLabels,
         boolean groupLabelsEstimated,
-        Backup.ChangeList changeList) {
+        Backup.ChangeList changeList,
+        @Nullable String forkId) {
     /** Orders a backup's copies for reading: by their known losses, and then the original first. */
     public static final Comparator<BackupView> PREFERRED_FIRST = Comparator.comparingLong((BackupView copy) ->
                     copy.lostRanges.stream().mapToLong(LostRange::lengthBytes).sum())
@@ -78,7 +81,8 @@ public record BackupView(
                 empty,
                 groupLabels,
                 groupLabelsEstimated,
-                changeList);
+                changeList,
+                forkId);
     }
 
     public static BackupView describeBackup(Backup backup, String regionName, Map<String, String> groupLabels) {
@@ -105,6 +109,7 @@ public record BackupView(
                 backup.equalsFork(),
                 groupLabels,
                 backup.hasEstimatedGroupLabels(),
-                backup.resolveChangeList());
+                backup.resolveChangeList(),
+                backup.fork() == null ? null : Names.formatForkId(backup.id()));
     }
 }

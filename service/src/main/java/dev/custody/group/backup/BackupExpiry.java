@@ -1,21 +1,25 @@
 package dev.custody.group.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.StoredBackup;
-import dev.custody.model.Backup;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Deletes the backups of deleted groups when they expire. Any wall clock can be wrong, so their retention is also counted
+ * Deletes recovery points and the backups of deleted groups when they expire. Any wall clock can be wrong, so their retention is also counted
  * on the monotonic clock. The count is logged at intervals, and a change of primary can only delay an expiry.
  */
 public final class BackupExpiry {
-    private static final Duration LOG_INTERVAL = Duration.ofMinutes(10);
+    private static final Duration MIN_LOG_INTERVAL = Duration.ofMinutes(10);
+
+    /** Bounds the entries that count one backup's retention, however long that is. */
+    private static final int MAX_LOG_ENTRY_COUNT = 144;
 
     /** {@code retentionMillis} remained at the monotonic time {@code startMillis}. */
     private record Countdown(long retentionMillis, long startMillis) {}
@@ -33,7 +37,7 @@ public final class BackupExpiry {
         retention.removeEndedPins();
         Map<Long, Countdown> countdowns = new HashMap<>();
         for (StoredBackup backup : context.getProposed().listBackups()) {
-            if (backup.label().cause() != Backup.Cause.DELETE_GROUP) {
+            if (backup.label().findRetentionMillis() == null) {
                 continue;
             }
             countdowns.put(backup.layerId(), countRetention(backup, nowMillis));
@@ -54,7 +58,10 @@ public final class BackupExpiry {
             return new Countdown(retentionMillis, nowMillis);
         }
         long elapsedMillis = nowMillis - countdown.startMillis();
-        if (elapsedMillis < Math.min(retentionMillis, LOG_INTERVAL.toMillis())) {
+        long intervalMillis = Math.max(
+                MIN_LOG_INTERVAL.toMillis(),
+                requireNonNull(backup.label().findRetentionMillis()) / MAX_LOG_ENTRY_COUNT);
+        if (elapsedMillis < Math.min(retentionMillis, intervalMillis)) {
             return countdown;
         }
         long remainingMillis = Math.max(0, retentionMillis - elapsedMillis);

@@ -132,7 +132,7 @@ public final class CloneSource {
             return;
         }
         GroupState state = context.getCommitted();
-        Layout layout = requireNonNull(state.findBackup(clone.backupId())).layout();
+        Layout layout = requireNonNull(state.findBackupOrFork(clone.backupId())).layout();
         String operator =
                 requireNonNull(state.getRequests().findEntry(clone.requestId())).operator();
         catalog.requestPlacement(clone.groupName());
@@ -159,7 +159,7 @@ public final class CloneSource {
     }
 
     private CommandResult describeResult(BackupTable.Clone clone, CommandResult creation) {
-        StoredBackup backup = context.getProposed().findBackup(clone.backupId());
+        StoredBackup backup = context.getProposed().findBackupOrFork(clone.backupId());
         String message = creation.outcome() == Outcome.DONE
                 ? "group %s is writable in %s"
                                 .formatted(
@@ -204,7 +204,7 @@ public final class CloneSource {
     }
 
     private long countDataBytes(String backupId) {
-        StoredBackup backup = requireNonNull(context.getCommitted().findBackup(backupId));
+        StoredBackup backup = requireNonNull(context.getCommitted().findBackupOrFork(backupId));
         return ChangeSize.countChanges(
                         context.getLayers(), Layers.EMPTY, backup.layerId(), backup.layout(), context::reportCorruption)
                 .dataBytes();

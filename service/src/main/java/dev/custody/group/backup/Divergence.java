@@ -96,6 +96,12 @@ public final class Divergence {
         StoredBackup backup = storedBackup
                 .withValidComparison()
                 .withKnownChangeList(context.getCommitted().getRequests());
+        if (backup.label().cause().isRecoveryPoint()) {
+            // A group can have too many points to read their indexes for one listing.
+            ChangeSize size = ChangeSize.estimateChanges(context.getLayers(), Layers.EMPTY, backup.layerId());
+            return backup.withSizes(size.limitToDisks(backup.layout()).changedBytes(), null)
+                    .label();
+        }
         Long differingBytes = backup.label().differingBytes();
         // Earlier releases logged the whole length of an erasure.
         long divergedBytes = differingBytes != null
@@ -111,13 +117,18 @@ public final class Divergence {
             return;
         }
         for (StoredBackup backup : context.getCommitted().listBackups()) {
-            if (backup.needsNewComparison()) {
+            Backup.Fork fork = backup.inferUnrecordedFork(context.getCommitted().getRequests());
+            if (backup.needsNewComparison() || (fork != null && hasSameLayers(context.getProposed(), backup))) {
                 isComparingBackup = true;
-                context.propose(new GroupCommand.ResetComparison(backup.label().id()));
+                String backupId = backup.label().id();
+                context.propose(
+                        fork != null
+                                ? new GroupCommand.RecordFork(backupId, fork)
+                                : new GroupCommand.ResetComparison(backupId));
                 context.getLog().runAfterCommit(() -> isComparingBackup = false);
                 return;
             }
-            if (backup.label().differingBytes() == null) {
+            if (backup.label().awaitsComparison()) {
                 if (comparisonStartMillis == NOT_SCHEDULED) {
                     comparisonStartMillis = nowMillis + COMPARISON_DELAY_MILLIS;
                 } else if (nowMillis >= comparisonStartMillis) {

@@ -330,7 +330,7 @@ public final class CustodyCommands {
         mirror.getCopyQueue().deferNextOffer();
         UUID copyId = context.getProposed().usesSplitMirroring() ? context.generateId() : null;
         context.propose(
-                new GroupCommand.Seal(finished, context.getRegions().localRegion(), copyId, true),
+                new GroupCommand.Seal(finished, context.getRegions().localRegion(), copyId, true, true),
                 SnapshotChain.ERASURE);
     }
 

@@ -73,8 +73,10 @@ public final class GroupChanges {
             previewRestoreAfterCopy(run, requireNonNull(target.backupId()), force);
             return;
         }
-        String backupId = target.backupId();
+        String sourceId = target.backupId();
+        String backupId = sourceId == null ? null : Names.removeForkSuffix(sourceId);
         if (!isAllowed(run, () -> backupId == null ? null : checkBackup(run.action(), backupId))
+                || !isAllowed(run, () -> sourceId == null ? null : rules.checkForkUse(run.action(), sourceId))
                 || !isAllowed(run, () -> new StateLimits(context).checkChange(run.action()))) {
             return;
         }
@@ -88,12 +90,12 @@ public final class GroupChanges {
             case UNHOLD_BACKUP -> setHold(run, getBackup(target), false, target.allCopies());
             case DELETE_BACKUP ->
                 runUnlessPeerReliesOnBackup(run, requireNonNull(backupId), () -> deleteBackup(run, backupId, target));
+            case CREATE_BACKUP -> createRecoveryPoint(run, target);
             case KEEP_BRANCH -> keepBranch(run);
             case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId), target.restoreRequestId());
             case RESTORE_IN_PLACE -> {
                 StoredBackup backup = getBackup(target);
-                new BackupRetention(context)
-                        .pinForAttempt(run.attempt(), backup.label().id());
+                new BackupRetention(context).pinForAttempt(run.attempt(), requireNonNull(backupId));
                 Supplier<@Nullable Refusal> check = createRestoreCheck(run, backup);
                 // The first check avoids stopping the managed servers for a restore that will be refused.
                 runAfterFirstPeerCheck(
@@ -221,6 +223,21 @@ public final class GroupChanges {
         });
     }
 
+    private void createRecoveryPoint(AttemptRun run, JobTarget target) {
+        if (isAllowed(run, () -> rules.checkRecoveryPoint(run.attempt().expectedEpoch()))) {
+            String backupId = generateBackupId(run);
+            String message = backupId == null ? "a backup would be created" : "created backup " + backupId;
+            Long retentionMillis = target.expireAfterSeconds() == null ? null : target.expireAfterSeconds() * 1_000;
+            run.finish(
+                    new CommandResult(Outcome.DONE, null, message, getEpoch(), null, backupId),
+                    entry -> new GroupCommand.CreateRecoveryPoint(
+                            entry,
+                            context.getRegions().localRegion(),
+                            retentionMillis,
+                            target.localOnly() ? null : context.generateId()));
+        }
+    }
+
     /** The branch stays open, because its source may return. */
     private void keepBranch(AttemptRun run) {
         if (!isAllowed(run, rules::checkBranchBackup)) {
@@ -250,7 +267,7 @@ public final class GroupChanges {
                         getEpoch(),
                         null,
                         run.attempt().dryRun() ? null : backupId),
-                entry -> new GroupCommand.KeepBranch(entry, backupId, peerRegion, entry.timeMillis(), true));
+                entry -> new GroupCommand.KeepBranch(entry, backupId, peerRegion, entry.timeMillis(), true, true));
     }
 
     private void setHold(AttemptRun run, StoredBackup backup, boolean held, boolean allCopies) {
@@ -296,7 +313,7 @@ public final class GroupChanges {
     }
 
     private Supplier<@Nullable Refusal> createRestoreCheck(AttemptRun run, StoredBackup backup) {
-        String backupId = backup.label().id();
+        String backupId = Names.removeForkSuffix(backup.label().id());
         long peerEpoch = context.getProposed().getCustody().getPeerEpoch();
         return () -> Stream.of(
                         rules.checkNoPeerTakeoverSince(peerEpoch),
@@ -368,7 +385,7 @@ public final class GroupChanges {
     /** A comparison pairs disks by number, and a group that was created again may number them differently. */
     private boolean hasSameDiskNumbers(String backupId) {
         Layout layout = context.getProposed().getChain().getLayout();
-        StoredBackup backup = context.getProposed().findBackup(backupId);
+        StoredBackup backup = context.getProposed().findBackupOrFork(backupId);
         return layout == null || backup == null || layout.hasSameDiskNumbers(backup.layout());
     }
 
@@ -440,7 +457,7 @@ public final class GroupChanges {
     }
 
     private StoredBackup getBackup(JobTarget target) {
-        return requireNonNull(context.getProposed().findBackup(requireNonNull(target.backupId())));
+        return requireNonNull(context.getProposed().findBackupOrFork(requireNonNull(target.backupId())));
     }
 
     /** {@link ReleaseCompletion} ends the deletion of a group that is mirrored. */
@@ -458,12 +475,15 @@ public final class GroupChanges {
 
     /** Returns null in a dry run. */
     private @Nullable String generateBackupId(AttemptRun run) {
-        return run.attempt().dryRun()
-                ? null
-                : Names.formatBackupId(
-                        context.getGroupName(),
-                        getEpoch(),
-                        context.getLoop().getRandom().nextInt());
+        if (run.attempt().dryRun()) {
+            return null;
+        }
+        // With 1,000 points in one epoch, two equal random suffixes are not rare enough.
+        String backupId = Names.formatBackupId(
+                context.getGroupName(),
+                getEpoch(),
+                context.getLoop().getRandom().nextInt());
+        return context.getProposed().findBackup(backupId) == null ? backupId : generateBackupId(run);
     }
 
     private long getEpoch() {

@@ -278,7 +278,8 @@ public final class CopyQueue {
             return;
         }
         switch (progress.state()) {
-            case STAGING -> sendBackup(copy, progress.stagedAddress(), peerNode);
+            case STAGING -> sendDelta(copy, planBackupDelta(copy, peerNode), progress.stagedAddress());
+            case STAGING_FORK -> sendDelta(copy, planForkDelta(copy, peerNode), progress.stagedAddress());
             case AWAITING_BRANCH -> sendBranchDelta(copy, report, peerNode);
             case COMPLETE, DELETED -> completeCopy(copy, progress);
             case UNUSABLE_BASE -> changeBase(copy);
@@ -321,19 +322,34 @@ public final class CopyQueue {
                 : Backup.ChangeList.WHOLE_DISKS;
     }
 
-    private void sendBackup(BackupCopies.Outgoing copy, long startAddress, String peerNode) {
+    private DeltaTransfer.Plan planBackupDelta(BackupCopies.Outgoing copy, String peerNode) {
+        return planDelta(
+                Delta.identifyBackupCopy(copy.baseSnapshotId(), copy.copyId()),
+                copy.baseLayerId(),
+                getBackup(copy).layerId(),
+                peerNode);
+    }
+
+    private DeltaTransfer.Plan planForkDelta(BackupCopies.Outgoing copy, String peerNode) {
+        StoredBackup backup = getBackup(copy);
+        return planDelta(
+                Delta.identifyBackupCopy(copy.copyId(), CopyOffer.deriveForkCopyId(copy.copyId())),
+                backup.layerId(),
+                backup.forkLayerId(),
+                peerNode);
+    }
+
+    private DeltaTransfer.Plan planDelta(Delta delta, long baseLayerId, long targetLayerId, String peerNode) {
+        var target = new Snapshot(delta.targetId(), delta.baseId(), 0, 0, null);
+        return new DeltaTransfer.Plan(context.getGroupId(), delta, baseLayerId, targetLayerId, target, peerNode);
+    }
+
+    private void sendDelta(BackupCopies.Outgoing copy, DeltaTransfer.Plan plan, long startAddress) {
         isAutomaticCopyRefused &= !copy.isAutomatic();
         if (startAddress != stagedAddress) {
             stagedAddress = startAddress;
             shortage = null;
         }
-        var plan = new DeltaTransfer.Plan(
-                context.getGroupId(),
-                Delta.identifyBackupCopy(copy.baseSnapshotId(), copy.copyId()),
-                copy.baseLayerId(),
-                getBackup(copy).layerId(),
-                new Snapshot(copy.copyId(), copy.baseSnapshotId(), 0, 0, null),
-                peerNode);
         if (!isSending(plan)) {
             slot.startTransfer(
                     plan, startAddress, computePrecedence(copy), context.getLayersForStoredCopy(), this::reportDamage);
@@ -480,7 +496,9 @@ public final class CopyQueue {
         context.getProposed().getCopies().listOutgoing(copy.backupId()).stream()
                 .filter(other -> other.isAutomatic() && !other.equals(copy))
                 .forEach(other -> context.propose(new GroupCommand.EndAutomaticCopy(other.backupId())));
-        new BackupRetention(context).postponeExpiry(copy.backupId());
+        if (!copy.isAutomatic()) {
+            new BackupRetention(context).postponeExpiry(copy.backupId());
+        }
         List<LostRange> lostRanges = progress.lostRanges();
         String message = "backup %s is stored in %s too"
                 .formatted(copy.backupId(), context.getRegions().peerRegion());
@@ -550,6 +568,12 @@ public final class CopyQueue {
         return copies.stream()
                 .filter(copy -> copy.backupId().equals(overtakingBackupId) && copy.isAutomatic())
                 .findFirst()
+
+                // A recovery point delays no other copy.
+                .or(() -> copies.stream()
+                        .filter(copy -> !copy.isAutomatic()
+                                || !getBackup(copy).label().cause().isRecoveryPoint())
+                        .findFirst())
                 .orElse(copies.getFirst());
     }
 

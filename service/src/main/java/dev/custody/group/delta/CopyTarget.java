@@ -45,6 +45,9 @@ final class CopyTarget implements ChunkReceiver.Target {
     private long offerLogIndex;
     private @Nullable State refusal;
 
+    /** The copy that ends without its fork, for lack of space. */
+    private @Nullable UUID forklessCopyId;
+
     /** The monotonic time at which the peer was last reachable, or this primary started. */
     private long lastContactMillis;
 
@@ -84,6 +87,13 @@ final class CopyTarget implements ChunkReceiver.Target {
             return null;
         }
         StoredBackup stored = context.getCommitted().findBackup(offer.label().id());
+        if (stored != null && awaitsFork(stored, offer)) {
+            BackupCopies.Incoming fork =
+                    context.getCommitted().getCopies().findIncoming(CopyOffer.deriveForkCopyId(offer.copyId()));
+            return fork == null
+                    ? null
+                    : new CopyProgress(offer.copyId(), State.STAGING_FORK, fork.endAddress(), List.of(), offerLogIndex);
+        }
         if (stored != null) {
             boolean isSettled =
                     listReplacedBranches(context.getCommitted(), offer).isEmpty()
@@ -174,8 +184,12 @@ final class CopyTarget implements ChunkReceiver.Target {
     /** Begins the copy if it is neither complete nor under way. Returns null unless something prevents it. */
     private @Nullable State acceptOffer(CopyOffer current) {
         GroupState state = context.getProposed();
-        if (state.findBackup(current.label().id()) != null) {
+        StoredBackup stored = state.findBackup(current.label().id());
+        if (stored != null) {
             settleCopy(current);
+            if (awaitsFork(stored, current)) {
+                acceptFork(stored, current);
+            }
             return null;
         }
         if (hasArrived(state, current)) {
@@ -196,13 +210,42 @@ final class CopyTarget implements ChunkReceiver.Target {
                 && !current.baseSnapshotId().equals(state.getBranch().findNewestId())) {
             return State.UNUSABLE_BASE;
         }
-        boolean hasSpace = current.automatic()
-                ? budget.hasSpareSpace(context.getLog(), hasBegun ? 0 : current.dataBytes())
-                : context.getLog().getAvailableBytes() > 0;
-        if (!hasSpace) {
+        if (!hasSpace(current, hasBegun ? 0 : current.dataBytes())) {
             return State.NO_SPACE;
         }
         return hasBegun ? null : beginCopy(current);
+    }
+
+    private boolean hasSpace(CopyOffer current, long dataBytes) {
+        return current.automatic()
+                ? budget.hasSpareSpace(context.getLog(), dataBytes)
+                : context.getLog().getAvailableBytes() > 0;
+    }
+
+    private boolean awaitsFork(StoredBackup stored, CopyOffer current) {
+        return stored.label().fork() == null
+                && current.label().fork() != null
+                && !current.copyId().equals(forklessCopyId);
+    }
+
+    /** This region has dropped the fork. It follows the backup, whose second copy therefore never waits for it. */
+    private void acceptFork(StoredBackup stored, CopyOffer current) {
+        UUID forkCopyId = CopyOffer.deriveForkCopyId(current.copyId());
+        boolean hasBegun = context.getProposed().getCopies().findIncoming(forkCopyId) != null;
+        if (!hasSpace(current, hasBegun ? 0 : stored.label().divergedBytes())) {
+            forklessCopyId = current.copyId();
+        } else if (!hasBegun) {
+            Backup.Fork fork = requireNonNull(current.label().fork());
+            context.propose(new GroupCommand.BeginIncomingCopy(
+                    forkCopyId,
+                    stored.layerId(),
+                    requireNonNull(current.label().describeFork()),
+                    new Layout(fork.spec(), fork.diskNames()),
+                    context.getLoop().getWallClockMillis(),
+                    null,
+                    false,
+                    current.automatic()));
+        }
     }
 
     /** Logs what a complete copy needs before its sender may end it. */
@@ -262,13 +305,17 @@ final class CopyTarget implements ChunkReceiver.Target {
         boolean hasFork = current.label().cause() == Backup.Cause.STAND_DOWN
                 && oldest.snapshot().id().equals(current.label().forkSnapshot());
         boolean canCompare = hasFork && oldest.snapshot().findOtherDiskOrder(current.layout()) == null;
-        if (!canCompare && current.label().differingBytes() == null) {
+        if (!canCompare && current.label().awaitsComparison()) {
             return State.AWAITING_COMPARISON;
         }
-        if (!new StateLimits(context).allowsIncomingCopy(current.layout().spec())) {
+        if (!new StateLimits(context).allowsIncomingCopy(current.label())) {
             return State.LIMIT_EXCEEDED;
         }
-        Backup label = hasFork ? current.label().withChangeList(Backup.ChangeList.EXACT) : current.label();
+        Backup label = hasFork
+                ? current.label()
+                        .withChangeList(Backup.ChangeList.EXACT)
+                        .withFork(oldest.snapshot().describeAsFork())
+                : current.label().withFork(null);
         context.propose(
                 new GroupCommand.BeginIncomingCopy(
                         current.copyId(),

@@ -20,6 +20,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
+import dev.custody.model.Names;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.BlockSlice;
@@ -45,7 +46,7 @@ public final class DiskReader {
     /** Returns why {@code attachment} cannot be used for the byte range in {@code state}, or null if it can. */
     public static @Nullable DiskError checkAccess(GroupState state, Attachment attachment, long offset, long length) {
         if (attachment.backupId() != null) {
-            if (state.findBackup(attachment.backupId()) == null) {
+            if (state.findBackupOrFork(attachment.backupId()) == null) {
                 return DiskError.UNKNOWN_BACKUP;
             }
         } else if (!state.getCustody().isActiveSince(attachment.activeSinceEpoch())) {
@@ -74,10 +75,14 @@ public final class DiskReader {
         String region = context.getRegions().localRegion();
         Layout layout = state.getChain().getLayout();
         if (request.backupId() != null) {
-            StoredBackup backup = state.findBackup(request.backupId());
+            StoredBackup backup = state.findBackupOrFork(request.backupId());
             if (backup == null) {
+                StoredBackup owner = state.findBackup(Names.removeForkSuffix(request.backupId()));
                 return refuseAttach(
-                        DiskError.UNKNOWN_BACKUP, "region %s holds no backup %s".formatted(region, request.backupId()));
+                        DiskError.UNKNOWN_BACKUP,
+                        owner != null
+                                ? owner.label().describeMissingFork(region)
+                                : "region %s holds no backup %s".formatted(region, request.backupId()));
             }
             layout = backup.layout();
         } else if (!custody.current().isActive()) {
@@ -152,7 +157,7 @@ public final class DiskReader {
     public void listBackupChanges(GroupRequest.ListBackupChanges request, Consumer<? super Allocation> respond) {
         Attachment attachment = request.attachment();
         StoredBackup backup =
-                attachment.backupId() == null ? null : context.getCommitted().findBackup(attachment.backupId());
+                attachment.backupId() == null ? null : context.getCommitted().findBackupOrFork(attachment.backupId());
         if (backup == null) {
             respond.accept(new Allocation(DiskError.UNKNOWN_BACKUP, List.of(), 0));
         } else {
@@ -235,7 +240,7 @@ public final class DiskReader {
 
     private long findLayerId(Attachment attachment) {
         GroupState state = context.getCommitted();
-        StoredBackup backup = attachment.backupId() == null ? null : state.findBackup(attachment.backupId());
+        StoredBackup backup = attachment.backupId() == null ? null : state.findBackupOrFork(attachment.backupId());
         return backup != null ? backup.layerId() : state.getChain().getHeadLayerId();
     }
 

@@ -146,6 +146,7 @@ final class BranchLifecycle {
                 content.deriveBackupId(),
                 context.getRegions().peerRegion(),
                 context.getLoop().getWallClockMillis(),
+                true,
                 true);
     }
 

@@ -103,7 +103,7 @@ public record BackupRetention(PrimaryContext context) {
                                 backups.listPins().stream()
                                         .filter(this::isInEffect)
                                         .map(BackupTable.Pin::backupId),
-                                backups.listClones().stream().map(BackupTable.Clone::backupId))
+                                backups.listClones().stream().map(BackupTable.Clone::getRetainedBackupId))
                         .toList(),
                 List.copyOf(context.getAllCopiesDeletionIds()),
                 context.getCommitted().getBranch().listFormerBranches().stream()

@@ -11,6 +11,7 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.Backup;
+import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,15 @@ public record ChangeRules(PrimaryContext context) {
         return refusal != null ? refusal : new StateLimits(context).checkNewSnapshot();
     }
 
+    public @Nullable Refusal checkRecoveryPoint(long expectedEpoch) {
+        if (context.getProposed().isDeleted()) {
+            return refuse(RefusalReason.NOT_ACTIVE, "{group} has been deleted. Next: custody backup list {group}");
+        }
+        Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
+        refusal = refusal != null ? refusal : checkIndependence();
+        return refusal != null ? refusal : new StateLimits(context).checkNewRecoveryPoint();
+    }
+
     public @Nullable Refusal checkDeletion(long expectedEpoch) {
         Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
         return refusal != null ? refusal : checkNotFlagged();
@@ -181,6 +191,26 @@ public record ChangeRules(PrimaryContext context) {
                         "{local} holds no backup " + backupId + ". Next: custody backup list {group}");
     }
 
+    /** Checks an action on {@code sourceId} if that names a fork, whose backup must exist. */
+    public @Nullable Refusal checkForkUse(JobAction action, String sourceId) {
+        if (!Names.isForkId(sourceId)) {
+            return null;
+        }
+        Backup label = requireNonNull(context.getProposed().findBackup(Names.removeForkSuffix(sourceId)))
+                .label();
+        if (label.fork() == null) {
+            return refuse(RefusalReason.UNKNOWN_BACKUP, label.describeMissingFork("{local}"));
+        }
+        return switch (action) {
+            case RESTORE_IN_PLACE, RESTORE_AS_GROUP, COPY_BACKUP -> null;
+            default ->
+                refuse(
+                        RefusalReason.UNKNOWN_BACKUP,
+                        "a fork is held and deleted with its backup. Next: repeat this command for backup "
+                                + label.id());
+        };
+    }
+
     public @Nullable Refusal checkBackupHasDisks(StoredBackup backup) {
         return backup.layout().spec().describesDeletedGroup()
                 ? refuse(
@@ -226,7 +256,7 @@ public record ChangeRules(PrimaryContext context) {
                             .formatted(restoreRequestId, backupId));
         }
         return context.getProposed().getBackups().listClones().stream()
-                .filter(clone -> clone.backupId().equals(backupId))
+                .filter(clone -> clone.getRetainedBackupId().equals(backupId))
                 .findFirst()
                 .map(clone -> refuse(
                         RefusalReason.BACKUP_IN_USE,

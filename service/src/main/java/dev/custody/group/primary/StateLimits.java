@@ -4,6 +4,7 @@ import dev.custody.custody.Refusal;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StateSize;
+import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.RefusalReason;
@@ -28,6 +29,8 @@ public record StateLimits(PrimaryContext context) {
 
     /** A group may have this many backups, and as many unexported audit events, however full its shard's budget is. */
     private static final int GUARANTEED_COUNT = 8;
+
+    public static final int MAX_RECOVERY_POINT_COUNT = 1_000;
 
     private static final int MAX_CLONE_COUNT = 16;
     private static final int MAX_COPY_COUNT = 128;
@@ -77,8 +80,30 @@ public record StateLimits(PrimaryContext context) {
         return checkBackups(MAX_BACKUP_COUNT - 1, MAX_STATE_BYTES);
     }
 
+    public boolean allowsIncomingCopy(Backup label) {
+        return label.cause().isRecoveryPoint() ? checkNewRecoveryPoint() == null : allowsIncomingCopy(label.spec());
+    }
+
     public boolean allowsIncomingCopy(GroupSpec spec) {
         return StateSize.measureSpec(spec) <= computeMaxIncomingSpecBytes();
+    }
+
+    /** Points have a count of their own, and leave half of the group's bytes and a quarter of the shard's to other changes. */
+    public @Nullable Refusal checkNewRecoveryPoint() {
+        Refusal refusal = checkCount(
+                countBackups(true),
+                MAX_RECOVERY_POINT_COUNT,
+                "recovery points",
+                "delete some of `custody backup list {group}`");
+        refusal = refusal != null ? refusal : checkGroupBytes(0, MAX_STATE_BYTES / 2);
+        StateBudget.Usage usage = findHighUsage();
+        return refusal != null || usage == null ? refusal : checkShardBytes(usage.limitBytes() / 4);
+    }
+
+    private int countBackups(boolean isRecoveryPoint) {
+        return (int) context.getProposed().listBackups().stream()
+                .filter(backup -> backup.label().cause().isRecoveryPoint() == isRecoveryPoint)
+                .count();
     }
 
     /** Returns the size of the largest spec that a copy may bring, or a negative number if no further backup fits. */
@@ -151,7 +176,7 @@ public record StateLimits(PrimaryContext context) {
 
     /** A backup shares the current spec, so it adds little by itself. But it retains that spec after a change. */
     private @Nullable Refusal checkBackups(int maxCount, long maxStateBytes) {
-        int backupCount = context.getProposed().listBackups().size();
+        int backupCount = countBackups(false);
         Refusal refusal =
                 checkCount(backupCount, maxCount, "backups", "export and delete some of `custody backup list {group}`");
         if (refusal == null && backupCount > 0) {

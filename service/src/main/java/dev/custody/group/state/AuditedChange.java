@@ -52,6 +52,7 @@ public record AuditedChange(
                                 keep.timeMillis(),
                                 "%s no longer retains its branch, which is now backup %s"
                                         .formatted(keep.peerRegion(), keep.backupId()));
+            case GroupCommand.CreateRecoveryPoint point -> describeResult(point.request());
             case GroupCommand.SetHold hold -> describeResult(hold.request());
             case GroupCommand.InheritHold hold ->
                 describeAutomaticChange(
@@ -94,6 +95,7 @@ public record AuditedChange(
                     GroupCommand.RecordComparison _,
                     GroupCommand.ResetComparison _,
                     GroupCommand.RecordLostRanges _,
+                    GroupCommand.RecordFork _,
                     GroupCommand.PinBackup _,
                     GroupCommand.UnpinBackup _,
                     GroupCommand.SetRetention _,

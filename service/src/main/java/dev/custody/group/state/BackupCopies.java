@@ -237,7 +237,10 @@ public final class BackupCopies {
             backup = backup.withLostRanges(LostRange.mergeRanges(backup.label().lostRanges(), chunk.lostRanges()));
         }
         incoming = new Incoming(current.copyId(), backup, chunk.endAddress(), chunk.timeMillis(), current.automatic());
-        if (chunk.endAddress() == Blocks.END_ADDRESS) {
+        if (chunk.endAddress() == Blocks.END_ADDRESS && backup.label().cause() == Backup.Cause.FORK) {
+            backups.addFork(backup);
+            incoming = null;
+        } else if (chunk.endAddress() == Blocks.END_ADDRESS) {
             backups.addBackup(chunk.held() == null ? backup : backup.withHold(chunk.held()));
             branch.closeIfReplacedBy(backup.label().id());
             if (chunk.recordsArrival()) {

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,12 @@ public final class BackupTable {
             @Stored("groupName") String groupName,
             @Stored("startServers") boolean startServers,
             @Stored("created") boolean created,
-            @Stored("force") boolean force) {}
+            @Stored("force") boolean force) {
+        /** Differs from {@code backupId} if the clone reads a fork. */
+        public String getRetainedBackupId() {
+            return Names.removeForkSuffix(backupId);
+        }
+    }
 
     /**
      * Keeps a backup for one attempt of a restore in place.
@@ -80,6 +86,13 @@ public final class BackupTable {
         return backups.get(backupId);
     }
 
+    /** Like {@link #findBackup}, and also resolves the ID of a fork. */
+    @Nullable
+    StoredBackup findBackupOrFork(String backupId) {
+        StoredBackup backup = backups.get(Names.removeForkSuffix(backupId));
+        return backup != null && Names.isForkId(backupId) ? backup.findFork() : backup;
+    }
+
     public Collection<Clone> listClones() {
         return clonesByRequestId.values();
     }
@@ -96,9 +109,12 @@ public final class BackupTable {
         return pinsByRequestId.containsKey(requestId);
     }
 
-    /** Returns the time that primaries must still count on their monotonic clocks before a deletion's backup may expire. */
+    /** Returns the time that primaries must still count on their monotonic clocks before a backup may expire. */
     public long getRetentionMillis(String backupId) {
-        return retentionMillisByBackupId.getOrDefault(backupId, Backup.DELETED_GROUP_RETENTION.toMillis());
+        StoredBackup backup = backups.get(backupId);
+        Long initialMillis = backup == null ? null : backup.label().findRetentionMillis();
+        return retentionMillisByBackupId.getOrDefault(
+                backupId, Objects.requireNonNullElse(initialMillis, Long.MAX_VALUE));
     }
 
     /** Returns whether the backup is a copy that inherits its hold from the peer, and its hold is not {@code held}. */
@@ -142,6 +158,14 @@ public final class BackupTable {
         backups.put(backup.label().id(), backup.withLayout(layout));
     }
 
+    /** {@code fork} has arrived after its backup, which may have been deleted since. */
+    void addFork(StoredBackup fork) {
+        var description = new Backup.Fork(fork.layout().spec(), fork.layout().diskNames());
+        backups.computeIfPresent(
+                Names.removeForkSuffix(fork.label().id()),
+                (_, backup) -> backup.withForkLayer(fork.layerId()).withFork(description));
+    }
+
     void addClone(Clone clone) {
         clonesByRequestId.put(clone.requestId(), clone);
     }
@@ -173,6 +197,8 @@ public final class BackupTable {
                 retentionMillisByBackupId.put(backupId, retentionMillis);
             case GroupCommand.RecordLostRanges(String backupId, List<LostRange> ranges) ->
                 backups.computeIfPresent(backupId, (_, backup) -> backup.withLostRanges(ranges));
+            case GroupCommand.RecordFork(String backupId, Backup.Fork fork) ->
+                backups.computeIfPresent(backupId, (_, backup) -> backup.withFork(fork));
             case GroupCommand.ResetComparison(String backupId) ->
                 backups.computeIfPresent(
                         backupId,

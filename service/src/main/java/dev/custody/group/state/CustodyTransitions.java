@@ -132,20 +132,28 @@ record CustodyTransitions(
     void applyBeginClone(GroupCommand.BeginClone begin) {
         requests.putEntry(begin.request());
         if (Names.isDrillName(begin.order().groupName())) {
-            keepHeadAsBackup(
-                    begin.order().backupId(),
-                    Backup.Cause.DRILL,
-                    chain.getNewest(),
-                    begin.request(),
-                    begin.region(),
-                    false);
+            var order = new StoredBackup.Order(
+                    begin.order().backupId(), Backup.Cause.DRILL, begin.request(), begin.region(), null, false, null);
+            backups.addBackup(StoredBackup.captureHead(chain, custody, chain.getNewest(), order));
         }
         backups.addClone(begin.order());
     }
 
+    /** Leaves custody unchanged. The point is no snapshot of the chain, so it is never a candidate for a fork. */
+    void applyRecoveryPoint(GroupCommand.CreateRecoveryPoint point, BackupCopies copies) {
+        requests.putEntry(point.request());
+        StoredBackup backup = StoredBackup.captureRecoveryPoint(chain, custody, point);
+        backups.addBackup(backup);
+        chain.extendHead(logIndex, editor);
+        if (point.copyId() != null) {
+            copies.queueAutomaticCopy(
+                    backup.label().id(), point.copyId(), chain.getOldest(), BackupCopies.SealedHistory.NONE);
+        }
+    }
+
     RegionCustody applyRestore(GroupCommand.RestoreInPlace restore) {
         RequestTable.Entry request = restore.request();
-        StoredBackup backup = requireNonNull(backups.findBackup(restore.backupId()));
+        StoredBackup backup = requireNonNull(backups.findBackupOrFork(restore.backupId()));
         requests.putEntry(request);
         backups.addBackup(StoredBackup.captureReplacedHead(chain, custody, restore, backup.layerId()));
         chain.replaceHead(
@@ -168,13 +176,16 @@ record CustodyTransitions(
         Demotion demotion = requireNonNull(custody.demotion(), "seal without a point of no return");
         Retained fork = requireNonNull(chain.findBase(demotion.forkSnapshotId()), "fork snapshot is not retained");
         requests.putEntry(seal.request());
-        keepHeadAsBackup(
+        var order = new StoredBackup.Order(
                 demotion.backupId(),
                 Backup.Cause.STAND_DOWN,
-                fork,
                 seal.request(),
                 seal.region(),
-                seal.tracksDeletion());
+                null,
+                seal.tracksDeletion(),
+                null);
+        backups.addBackup(StoredBackup.captureHead(chain, custody, fork, order)
+                .withFork(seal.keepsFork() ? fork.snapshot().describeAsFork() : null));
         List<Retained> snapshots = chain.listSnapshots();
         var history = new BackupCopies.SealedHistory(
                 List.copyOf(snapshots.subList(Math.max(0, snapshots.indexOf(fork)), snapshots.size())),
@@ -210,16 +221,5 @@ record CustodyTransitions(
                 layout.getDeletionEpoch(),
                 custody.findHighestEpoch(),
                 layout.spec().labels());
-    }
-
-    private void keepHeadAsBackup(
-            String backupId,
-            Backup.Cause cause,
-            Retained fork,
-            RequestTable.Entry request,
-            String region,
-            boolean tracksDeletion) {
-        backups.addBackup(StoredBackup.captureHead(
-                chain, custody, fork, new StoredBackup.Order(backupId, cause, request, region, null, tracksDeletion)));
     }
 }

@@ -165,6 +165,15 @@ public sealed interface GroupCommand {
             @Stored("tracksDeletion") boolean tracksDeletion)
             implements GroupCommand {}
 
+    /** The request's result has the backup's ID. With {@code copyId}, the point is queued for the peer region. */
+    @Stored("CreateRecoveryPoint")
+    record CreateRecoveryPoint(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("region") String region,
+            @Stored("retentionMillis") @Nullable Long retentionMillis,
+            @Stored("copyId") @Nullable UUID copyId)
+            implements GroupCommand {}
+
     @Stored("BeginOutgoingCopy")
     record BeginOutgoingCopy(
             @Stored("request") RequestTable.Entry request,
@@ -280,13 +289,15 @@ public sealed interface GroupCommand {
      * if the point of no return chose that, and otherwise at the fork.
      *
      * @param copyId if not null, the backup is queued for the peer region
+     * @param keepsFork false only in the entries of releases before 0.4.0
      */
     @Stored("Seal")
     record Seal(
             @Stored("request") RequestTable.Entry request,
             @Stored("region") String region,
             @Stored("copyId") @Nullable UUID copyId,
-            @Stored("tracksDeletion") boolean tracksDeletion)
+            @Stored("tracksDeletion") boolean tracksDeletion,
+            @Stored("keepsFork") boolean keepsFork)
             implements GroupCommand {}
 
     /** Records a refused or aborted attempt, so that a delayed copy of it cannot act later. */
@@ -383,7 +394,8 @@ public sealed interface GroupCommand {
             @Stored("backupId") String backupId,
             @Stored("peerRegion") String peerRegion,
             @Stored("timeMillis") long timeMillis,
-            @Stored("tracksDeletion") boolean tracksDeletion)
+            @Stored("tracksDeletion") boolean tracksDeletion,
+            @Stored("keepsFork") boolean keepsFork)
             implements BranchCommand {}
 
     /** The audit trail durably holds the group's changes up to {@code logIndex}. */
@@ -406,6 +418,12 @@ public sealed interface GroupCommand {
     /** Makes all the backup's data count as its changes. */
     @Stored("ResetComparison")
     record ResetComparison(@Stored("backupId") String backupId) implements BackupCommand {}
+
+    /** See {@link StoredBackup#inferUnrecordedFork}. */
+    @Stored("RecordFork")
+    record RecordFork(
+            @Stored("backupId") String backupId,
+            @Stored("fork") Backup.Fork fork) implements BackupCommand {}
 
     @Stored("RecordLostRanges")
     record RecordLostRanges(

@@ -277,6 +277,11 @@ public final class GroupState {
         return backups.findBackup(backupId);
     }
 
+    /** Resolves an ID for a read or a restore. */
+    public @Nullable StoredBackup findBackupOrFork(String backupId) {
+        return backups.findBackupOrFork(backupId);
+    }
+
     public @Nullable Retained findPinnedSnapshot(UUID snapshotId) {
         return pinnedSnapshots.get(snapshotId);
     }
@@ -418,6 +423,8 @@ public final class GroupState {
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
             case GroupCommand.BeginClone begin -> beginTransition(editor).applyBeginClone(begin);
+            case GroupCommand.CreateRecoveryPoint point ->
+                beginTransition(editor).applyRecoveryPoint(point, copies);
             case GroupCommand.BackupCommand backupCommand -> backups.apply(backupCommand, requests);
             case GroupCommand.DeleteGroup deletion -> {
                 custody = beginTransition(editor).applyDeletion(deletion);

@@ -35,7 +35,8 @@ public record StoredBackup(
             RequestTable.Entry request,
             String region,
             @Nullable String replacedBy,
-            boolean tracksDeletion) {}
+            boolean tracksDeletion,
+            @Nullable Long retentionMillis) {}
 
     static StoredBackup captureHead(
             SnapshotChain chain, RegionCustody custody, SnapshotChain.Retained fork, Order order) {
@@ -63,7 +64,9 @@ public record StoredBackup(
                 hasSpec(fork, layout.spec()),
                 null,
                 Backup.ChangeList.EXACT,
-                order.tracksDeletion());
+                order.tracksDeletion(),
+                null,
+                order.retentionMillis());
         List<String> forkDiskNames = fork.snapshot().findOtherDiskOrder(layout);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId(), forkDiskNames);
     }
@@ -76,7 +79,8 @@ public record StoredBackup(
                 restore.request(),
                 restore.region(),
                 restore.comparesWithRestored() ? restore.backupId() : null,
-                restore.tracksDeletion());
+                restore.tracksDeletion(),
+                null);
         StoredBackup backup = captureHead(chain, custody, chain.getOldest(), order);
         return restore.comparesWithRestored() ? backup.withForkLayer(restoredLayerId) : backup;
     }
@@ -89,7 +93,21 @@ public record StoredBackup(
                 deletion.request(),
                 requireNonNull(deletion.region()),
                 null,
-                true);
+                true,
+                null);
+        return captureHead(chain, custody, chain.getOldest(), order).withForkLayer(Layers.EMPTY);
+    }
+
+    static StoredBackup captureRecoveryPoint(
+            SnapshotChain chain, RegionCustody custody, GroupCommand.CreateRecoveryPoint point) {
+        var order = new Order(
+                requireNonNull(point.request().result().backupId()),
+                Backup.Cause.MANUAL,
+                point.request(),
+                point.region(),
+                null,
+                true,
+                point.retentionMillis());
         return captureHead(chain, custody, chain.getOldest(), order).withForkLayer(Layers.EMPTY);
     }
 
@@ -119,7 +137,9 @@ public record StoredBackup(
                 hasSpec(fork, layout.spec()),
                 null,
                 Backup.ChangeList.EXACT,
-                keep.tracksDeletion());
+                keep.tracksDeletion(),
+                keep.keepsFork() ? fork.snapshot().describeAsFork() : null,
+                null);
         return new StoredBackup(
                 label, layout, newest.layerId(), fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
     }
@@ -175,6 +195,44 @@ public record StoredBackup(
         return label.changeList() == null && requests.provesOriginal(label)
                 ? withLabel(label.withChangeList(Backup.ChangeList.EXACT))
                 : this;
+    }
+
+    /** Returns the fork as a backup of its own, or null if this copy retains none. */
+    @Nullable
+    StoredBackup findFork() {
+        Backup.Fork fork = label.fork();
+        return fork == null
+                ? null
+                : new StoredBackup(
+                        requireNonNull(label.describeFork()),
+                        new Layout(fork.spec(), fork.diskNames()),
+                        forkLayerId,
+                        forkLayerId,
+                        null);
+    }
+
+    /**
+     * Releases before 0.4.0 retained the fork's blocks, but not its spec. Returns the backup's own spec in its place if
+     * {@link #forkLayerId} is provably the fork, and its disks can only have grown since. A creation or a restore could have
+     * replaced them, and each begins an epoch.
+     */
+    public Backup.@Nullable Fork inferUnrecordedFork(RequestTable requests) {
+        boolean hasForkDisks =
+                label.cause() == Backup.Cause.STAND_DOWN ? label.spannedEpochs().size() == 1 : label.hasForkSpec();
+        return label.fork() == null
+                        && label.cause().isSideOfSplit()
+                        && hasForkDisks
+                        && forkDiskNames == null
+                        && forkLayerId != Layers.EMPTY
+                        && !label.forkSnapshot().equals(Snapshot.INITIAL.id())
+                        && withKnownChangeList(requests).label.changeList() == Backup.ChangeList.EXACT
+                ? new Backup.Fork(layout.spec(), layout.diskNames())
+                : null;
+    }
+
+    /** Declares that {@link #forkLayerId} is the fork, unless {@code fork} is null. */
+    StoredBackup withFork(Backup.@Nullable Fork fork) {
+        return fork == null ? this : withLabel(label.withFork(fork).withChangeList(Backup.ChangeList.EXACT));
     }
 
     StoredBackup withLayout(Layout newLayout) {

@@ -39,7 +39,7 @@ class ReleasedSealTest {
 
         state.apply(1, new GroupCommand.Create(spec, 1, new UUID(1, 1), 0, false), editor);
         state.apply(2, new GroupCommand.BeginStandDown(request, demotion, 0, false), editor);
-        state.apply(3, new GroupCommand.Seal(request, "north", null, tracksDeletion), editor);
+        state.apply(3, new GroupCommand.Seal(request, "north", null, tracksDeletion, false), editor);
 
         assertThat(state.findBackup(BACKUP_ID).label().hasEstimatedGroupLabels())
                 .isEqualTo(!tracksDeletion);

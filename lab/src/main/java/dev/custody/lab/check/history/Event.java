@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.JobAnswer.class),
     @JsonSubTypes.Type(Event.CustodyLog.class),
     @JsonSubTypes.Type(Event.BackupImage.class),
+    @JsonSubTypes.Type(Event.ForkImage.class),
     @JsonSubTypes.Type(Event.StoredBackups.class),
     @JsonSubTypes.Type(Event.AwaitedCopies.class),
     @JsonSubTypes.Type(Event.CloneStep.class),
@@ -117,6 +118,9 @@ public sealed interface Event {
 
     /** A backup that {@code region} listed, with its content: at the end of the run, or before it was used. */
     record BackupImage(String group, String region, BackupView label, List<CellRun> image) implements GroupEvent {}
+
+    /** The fork of a backup that {@code region} listed. */
+    record ForkImage(String group, String region, String backupId, List<CellRun> image) implements GroupEvent {}
 
     /** The IDs of the backups that {@code region} listed at the end of the run. */
     record StoredBackups(String group, String region, List<String> backupIds) implements GroupEvent {}

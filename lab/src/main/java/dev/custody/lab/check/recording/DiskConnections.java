@@ -2,6 +2,7 @@ package dev.custody.lab.check.recording;
 
 import dev.custody.lab.check.history.CellRun;
 import dev.custody.lab.nbd.NbdClient;
+import dev.custody.model.Names;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -47,7 +48,7 @@ final class DiskConnections implements Closeable {
 
     static DiskConnections connectBackup(Workload workload, Gateway gateway, String group, String backupId)
             throws IOException {
-        return connectExports(workload, gateway, group, disk -> "backup:" + backupId + "/" + disk);
+        return connectExports(workload, gateway, group, disk -> Names.formatBackupExport(backupId, disk));
     }
 
     private static DiskConnections connectExports(

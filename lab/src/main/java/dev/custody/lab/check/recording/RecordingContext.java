@@ -135,6 +135,15 @@ final class RecordingContext {
                 return new Event.BackupImage(backup.group(), backup.storedIn(), backup, disks.readImage());
             }
         }));
+        String forkId = backup.forkId();
+        if (forkId != null) {
+            history.appendEvent(retryStep(() -> {
+                try (var disks = DiskConnections.connectBackup(
+                        workload, chooseGateway(backup.storedIn(), random), backup.group(), forkId)) {
+                    return new Event.ForkImage(backup.group(), backup.storedIn(), backup.id(), disks.readImage());
+                }
+            }));
+        }
     }
 
     /** Records the status of those of {@code groups} that answer, and returns it by group. */

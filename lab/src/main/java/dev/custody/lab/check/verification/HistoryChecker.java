@@ -88,6 +88,7 @@ public final class HistoryChecker {
         new CustodyCheck(record, faults).checkCustody();
         RequestCheck.checkRequests(record);
         BackupCheck.checkBackups(record);
+        new ForkCheck(record, lineage).checkForks();
         new BranchCheck(record, lineage, start).checkBranches();
         new OperationCheck(record, lineage, lagCheck).checkOperations();
         LateWriteCheck.checkReconnections(record);

@@ -4,6 +4,7 @@ package dev.custody.lab.check.verification;
 public enum Promise {
     NO_LOST_WRITE,
     EXACT_BACKUP,
+    EXACT_FORK,
     BACKUP_LABEL,
     NO_SILENT_OVERWRITE,
     CRASH_CONSISTENCY,

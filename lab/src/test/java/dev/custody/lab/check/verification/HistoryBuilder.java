@@ -231,7 +231,8 @@ final class HistoryBuilder {
                 false,
                 Map.of(),
                 false,
-                Backup.ChangeList.EXACT);
+                Backup.ChangeList.EXACT,
+                null);
     }
 
     void failConnection(String region, String gateway) {
