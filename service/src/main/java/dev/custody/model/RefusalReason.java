@@ -51,6 +51,9 @@ public enum RefusalReason {
     @Wire(55)
     @Stored("SERVER_CANNOT_START")
     SERVER_CANNOT_START,
+    @Wire(56)
+    @Stored("GROUP_IS_DRILL")
+    GROUP_IS_DRILL,
     /** Never a refusal: the command has acted, and failed because managed servers did not start. */
     @Wire(25)
     @Stored("SERVERS_NOT_RUNNING")

@@ -8,6 +8,7 @@ import dev.custody.servers.ServerMessage.ServerReport;
 import dev.custody.servers.ServerMessage.StartRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,32 +58,38 @@ final class DiskAssigner {
         });
     }
 
-    /**
-     * Removes the instances that their hosts no longer have and, if {@code includesUnknownHosts}, those of removed nodes. It also logs
-     * kills, which a host forgets when it restarts.
-     */
+    /** Removes the instances that their hosts no longer have and, if {@code includesUnknownHosts}, those of removed nodes. */
     void removeEndedInstances(boolean includesUnknownHosts) {
         OwnerTable table = ownerLog.getOwnerTable();
         List<UUID> endedIds = new ArrayList<>();
         sessions.forEach((host, session) -> {
             ServerReport report = session.getReport();
+            Map<UUID, String> serverNamesById = mapLoggedInstances(table, host);
             if (report != null && report.ownersLogIndex() >= table.logIndex()) {
-                Map<String, UUID> idsByServer = new TreeMap<>(table.getInstanceIds(host));
-                report.runningServers().forEach(idsByServer::remove);
-                report.startRequests().forEach(request -> idsByServer.remove(request.serverName()));
-                endedIds.addAll(idsByServer.values());
+                Set<String> presentNames = new HashSet<>(report.runningServers());
+                report.startRequests().forEach(request -> presentNames.add(request.serverName()));
+                serverNamesById.values().removeIf(presentNames::contains);
+                endedIds.addAll(serverNamesById.keySet());
             } else if (includesUnknownHosts && !session.isHostKnown()) {
-                endedIds.addAll(table.getInstanceIds(host).values());
+                endedIds.addAll(serverNamesById.keySet());
             }
         });
-        List<String> killedServers = sessions.values().stream()
-                .flatMap(session -> session.listKilledServers().stream())
-                .filter(name -> !table.killedServers().contains(name))
-                .toList();
-        if (!(endedIds.isEmpty() && killedServers.isEmpty()) && removalTableLogIndex != table.logIndex()) {
+        if (!endedIds.isEmpty() && removalTableLogIndex != table.logIndex()) {
             removalTableLogIndex = table.logIndex();
-            ownerLog.removeInstances(endedIds, killedServers);
+            ownerLog.removeInstances(endedIds);
         }
+    }
+
+    /** Returns server names by instance ID. The log lacks the start of an instance that its host has only announced. */
+    private static Map<UUID, String> mapLoggedInstances(OwnerTable table, String host) {
+        Map<UUID, String> serverNamesById = new TreeMap<>();
+        table.getInstanceIds(host).forEach((serverName, instanceId) -> serverNamesById.put(instanceId, serverName));
+        table.stops().forEach((instanceId, stop) -> {
+            if (stop.host().equals(host)) {
+                serverNamesById.put(instanceId, stop.serverName());
+            }
+        });
+        return serverNamesById;
     }
 
     private void grantRequest(String host, StartRequest request, long ownersLogIndex) {

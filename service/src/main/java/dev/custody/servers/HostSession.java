@@ -7,6 +7,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerMessage.Assignment;
 import dev.custody.servers.ServerMessage.ServerDirective;
 import dev.custody.servers.ServerMessage.ServerReport;
+import dev.custody.servers.ServerMessage.StopOrder;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +29,6 @@ final class HostSession {
     private final EventLoop loop;
     private final Network network;
     private final String host;
-    private final Set<String> killedServers = new TreeSet<>();
     private ServerDirective directive;
     private @Nullable ServerReport report;
     private List<String> runningServers = List.of();
@@ -79,7 +79,7 @@ final class HostSession {
         List<Assignment> assignments = directive.assignments().stream()
                 .map(assignment -> Assignment.create(assignment.server(), host, assignment.action(), table))
                 .toList();
-        directive = copyDirective(table.logIndex(), assignments, null);
+        directive = copyDirective(table.logIndex(), assignments, StopOrder.listOrders(host, table), null);
         lastSendMillis = null;
     }
 
@@ -93,7 +93,6 @@ final class HostSession {
             report = receivedReport;
             runningServers = receivedReport.runningServers();
             inheritedServers = List.of();
-            killedServers.addAll(receivedReport.killedServers());
             lastResponseMillis = loop.getMonotonicMillis();
             higherVersion = null;
             isHigherVersionAbandoned = false;
@@ -108,7 +107,10 @@ final class HostSession {
     }
 
     private ServerDirective copyDirective(
-            long ownersLogIndex, List<Assignment> assignments, @Nullable DirectiveVersion abandonedVersion) {
+            long ownersLogIndex,
+            List<Assignment> assignments,
+            List<StopOrder> stopOrders,
+            @Nullable DirectiveVersion abandonedVersion) {
         return new ServerDirective(
                 directive.groupId(),
                 directive.groupName(),
@@ -117,7 +119,7 @@ final class HostSession {
                 directive.epoch(),
                 assignments,
                 directive.unlistedAction(),
-                directive.stopsGroup(),
+                stopOrders,
                 abandonedVersion);
     }
 
@@ -142,8 +144,21 @@ final class HostSession {
         network.send(
                 host,
                 isHigherVersionAbandoned
-                        ? copyDirective(directive.ownersLogIndex(), directive.assignments(), higherVersion)
+                        ? copyDirective(
+                                directive.ownersLogIndex(),
+                                directive.assignments(),
+                                directive.stopOrders(),
+                                higherVersion)
                         : directive);
+    }
+
+    /** A host cannot answer a directive that has not been sent. */
+    void extendResponseTimeout(long durationMillis) {
+        lastResponseMillis = Math.min(loop.getMonotonicMillis(), lastResponseMillis + durationMillis);
+    }
+
+    ServerDirective getDirective() {
+        return directive;
     }
 
     /** Returns whether the next stage must still wait for this host. */
@@ -178,13 +193,13 @@ final class HostSession {
     }
 
     /** Omits paused servers, failed ones unless the group is stopping, and all those of a host that does not answer. */
-    List<String> listRunningServers() {
+    List<String> listRunningServers(boolean stopsGroup) {
         if (!isResponding(PlanExecution.STOP_RESPONSE_TIMEOUT)) {
             return List.of();
         }
         return runningServers.stream()
                 .filter(name -> !hasState(name, ServerCondition.State.PAUSED))
-                .filter(name -> directive.stopsGroup() || !hasState(name, ServerCondition.State.FAILED))
+                .filter(name -> stopsGroup || !hasState(name, ServerCondition.State.FAILED))
                 .toList();
     }
 
@@ -196,10 +211,6 @@ final class HostSession {
             names.addAll(listAssignedServers());
         }
         return List.copyOf(names);
-    }
-
-    List<String> listKilledServers() {
-        return List.copyOf(killedServers);
     }
 
     private List<String> listAssignedServers() {

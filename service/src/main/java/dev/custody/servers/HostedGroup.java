@@ -7,14 +7,13 @@ import dev.custody.servers.ServerMessage.Action;
 import dev.custody.servers.ServerMessage.Assignment;
 import dev.custody.servers.ServerMessage.ServerDirective;
 import dev.custody.servers.ServerMessage.ServerReport;
+import dev.custody.servers.ServerMessage.StopOrder;
 import dev.custody.transport.Network;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +27,9 @@ final class HostedGroup {
     private final ServerDriver driver;
     private final UUID groupId;
     private final Map<String, HostedServer> servers = new TreeMap<>();
-    private final Set<String> killedServers = new TreeSet<>();
-
     /** One run serves all driver calls that ended together, because it visits every server. */
     private final CoalescedTask reconcileTask;
 
-    private boolean stopsGroup;
     private DirectiveVersion version;
     private long ownersLogIndex;
 
@@ -74,10 +70,6 @@ final class HostedGroup {
         if (order == 0 && directive.ownersLogIndex() < ownersLogIndex) {
             return;
         }
-        stopsGroup = directive.stopsGroup();
-        if (!stopsGroup) {
-            killedServers.clear();
-        }
         version = directive.version();
         ownersLogIndex = directive.ownersLogIndex();
         primary = sender;
@@ -87,7 +79,10 @@ final class HostedGroup {
             assignments.put(assignment.server().name(), assignment);
             getServer(directive.groupName(), assignment.server().name());
         }
+        Map<UUID, StopOrder> stopOrders = new HashMap<>();
+        directive.stopOrders().forEach(stopOrder -> stopOrders.put(stopOrder.instanceId(), stopOrder));
         servers.forEach((name, server) -> {
+            server.applyStopOrders(stopOrders);
             Assignment assignment = assignments.get(name);
             if (assignment != null) {
                 server.assumeDisksIfUnknown(assignment);
@@ -108,12 +103,6 @@ final class HostedGroup {
 
     void reconcileServers() {
         servers.values().forEach(HostedServer::reconcileState);
-        servers.forEach((name, server) -> {
-            // A stop continues under any target, such as the one of a new primary that repeats an earlier stage.
-            if (stopsGroup && server.wasKilled()) {
-                killedServers.add(name);
-            }
-        });
         servers.values().removeIf(HostedServer::isStoppedOnRequest);
         reportChange();
         announceUnclaimedServers();
@@ -145,6 +134,8 @@ final class HostedGroup {
                 .toList();
         boolean settled = primary != null && servers.values().stream().allMatch(HostedServer::isSettled);
         String host = network.getLocalNode().name();
+        Map<String, UUID> overdueInstanceIds = new TreeMap<>();
+        servers.forEach((name, server) -> overdueInstanceIds.compute(name, (_, _) -> server.findOverdueInstanceId()));
         return new ServerReport(
                 groupId,
                 version,
@@ -160,7 +151,7 @@ final class HostedGroup {
                         .map(server -> server.findCondition(host))
                         .filter(Objects::nonNull)
                         .toList(),
-                List.copyOf(killedServers));
+                overdueInstanceIds);
     }
 
     private HostedServer getServer(String groupName, String serverName) {

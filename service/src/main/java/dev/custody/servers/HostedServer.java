@@ -12,6 +12,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerDriver.State;
 import dev.custody.servers.ServerMessage.Assignment;
 import dev.custody.servers.ServerMessage.StartRequest;
+import dev.custody.servers.ServerMessage.StopOrder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -101,9 +102,10 @@ final class HostedServer {
 
     private boolean isStopSignalled;
 
-    /** Whether the current or last instance outlasted its stop grace. The driver call sets it. */
-    private volatile boolean isKilled;
+    /** A driver call that returned after the end of the stop grace has not found the instance exited. */
+    private boolean isOverdue;
 
+    private boolean isKillOrdered;
     private long nextCallMillis;
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private String lastError = "";
@@ -125,11 +127,35 @@ final class HostedServer {
         isAdoptionUnverified = true;
         state = State.RUNNING;
         if (driver.wasStopRequested(adoptedInstance)) {
-            // The stop resumes with a full stop grace, because the server could not flush while its gateway was down.
+            // Release 0.3.0 recorded a stop only on its host.
             isSuperseded = true;
             targetSinceMillis = loop.getMonotonicMillis();
         }
         LOG.info("group={} server={}: adopted at epoch={}", groupName, serverName, adoptedInstance.epoch());
+    }
+
+    /** After a restart of this node, a stop resumes with a full stop grace, because the server could not flush meanwhile. */
+    void applyStopOrders(Map<UUID, StopOrder> orders) {
+        if (nextInstanceId != null && orders.containsKey(nextInstanceId)) {
+            nextInstanceId = null;
+        }
+        StopOrder order = instance == null ? null : orders.get(instance.instanceId());
+        if (instance == null || order == null) {
+            return;
+        }
+        long nowMillis = loop.getMonotonicMillis();
+        if (!isSuperseded) {
+            isSuperseded = true;
+            targetSinceMillis = nowMillis;
+        }
+        if (order.kills() && !isKillOrdered) {
+            isKillOrdered = true;
+            killMillis = nowMillis;
+            nextCallMillis = nowMillis;
+            // The wait for the order does not count toward the driver's timeout.
+            targetSinceMillis =
+                    nowMillis - driver.getStopGrace(instance.driverName()).toMillis();
+        }
     }
 
     void setTarget(Target nextTarget) {
@@ -191,8 +217,10 @@ final class HostedServer {
         return instance != null;
     }
 
-    boolean wasKilled() {
-        return isKilled;
+    /** Returns null unless the instance waits for the order to kill it. */
+    @Nullable
+    UUID findOverdueInstanceId() {
+        return instance != null && isOverdue && !isKillOrdered ? instance.instanceId() : null;
     }
 
     boolean isStoppedOnRequest() {
@@ -260,7 +288,7 @@ final class HostedServer {
 
     private boolean hasTimedOut(ServerInstance current) {
         long timeoutMillis = driver.getStopGrace(current.driverName()).toMillis() + DRIVER_TIMEOUT_MILLIS;
-        return loop.getMonotonicMillis() - targetSinceMillis >= timeoutMillis;
+        return findOverdueInstanceId() == null && loop.getMonotonicMillis() - targetSinceMillis >= timeoutMillis;
     }
 
     private boolean isOwner(@Nullable UUID instanceId, List<String> diskNames) {
@@ -302,7 +330,6 @@ final class HostedServer {
         instanceDiskNames = newInstance.diskNames();
         isSuperseded = false;
         isStartConfirmed = false;
-        isKilled = false;
         startMillis = loop.getMonotonicMillis();
         targetSinceMillis = startMillis;
         runDriverCall(
@@ -335,29 +362,35 @@ final class HostedServer {
                 result -> {
                     isStopSignalled = result.isPresent();
                     if (isStopSignalled && killMillis != null) {
-                        // The driver writes to disk before it signals, which must not shorten the stop grace.
+                        // A slow driver call must not shorten the stop grace.
                         long callDurationMillis = loop.getMonotonicMillis() - callStartMillis;
                         killMillis += callDurationMillis;
                         targetSinceMillis += callDurationMillis;
                     }
+                    isOverdue = hasGraceEnded();
                     nextCallMillis = loop.getMonotonicMillis() + (isStopSignalled ? 0 : STOPPING_POLL_MILLIS);
                 });
     }
 
+    private boolean hasGraceEnded() {
+        return killMillis != null && loop.getMonotonicMillis() >= killMillis;
+    }
+
     private void pollInstance(ServerInstance current) {
-        boolean graceEnded = killMillis != null && loop.getMonotonicMillis() >= killMillis;
-        if (killMillis != null && !graceEnded && !isStopSignalled) {
+        if (killMillis != null && !hasGraceEnded() && !isStopSignalled) {
             sendStopSignal(current);
             return;
         }
+        boolean kills = isKillOrdered;
         runDriverCall(
                 () -> {
-                    if (graceEnded && driver.killInstance(current)) {
-                        isKilled = true;
+                    if (kills) {
+                        driver.killInstance(current);
                     }
                     return driver.inspectInstance(current);
                 },
                 result -> {
+                    isOverdue = hasGraceEnded();
                     updateStartConfirmation(result.orElse(null));
                     recordState(current, result.orElse(state));
                 });
@@ -388,6 +421,8 @@ final class HostedServer {
         }
         instance = null;
         killMillis = null;
+        isOverdue = false;
+        isKillOrdered = false;
         if (isObsolete(current) || nowMillis - startMillis >= MAX_BACKOFF_MILLIS) {
             backoffMillis = MIN_BACKOFF_MILLIS;
         }

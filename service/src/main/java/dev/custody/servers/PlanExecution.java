@@ -12,6 +12,7 @@ import dev.custody.servers.ServerMessage.Action;
 import dev.custody.servers.ServerMessage.Assignment;
 import dev.custody.servers.ServerMessage.ServerDirective;
 import dev.custody.servers.ServerMessage.ServerReport;
+import dev.custody.servers.ServerMessage.StopOrder;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The primary's side of one plan. A stage is the set of servers with one boot order, and begins when the hosts of the
@@ -45,9 +47,12 @@ final class PlanExecution {
     private final List<Consumer<StopResult>> stopCallbacks = new ArrayList<>();
     private final OwnerLog ownerLog;
     private final DiskAssigner diskAssigner;
+    private final StopRecorder stopRecorder;
     private final OwnerTable initialOwnerTable;
     private OwnerTable ownerTable;
     private int stageIndex;
+    /** The last time at which the directives waited for the commit of a stop; null unless they still do. */
+    private @Nullable Long lastWaitMillis;
 
     PlanExecution(
             EventLoop loop,
@@ -64,6 +69,7 @@ final class PlanExecution {
         ownerTable = ownerLog.getOwnerTable();
         initialOwnerTable = ownerTable;
         diskAssigner = new DiskAssigner(plan.servers(), ownerLog, sessions);
+        stopRecorder = new StopRecorder(ownerLog, sessions);
         List<Integer> bootOrders = plan.servers().stream()
                 .map(ServerSpec::bootOrder)
                 .distinct()
@@ -76,6 +82,7 @@ final class PlanExecution {
         plan.servers().forEach(server -> getSession(getHost(server)));
         ownerTable.owners().values().forEach(owner -> getSession(owner.host()));
         ownerTable.instanceIds().keySet().forEach(this::getSession);
+        ownerTable.stops().values().forEach(stop -> getSession(stop.host()));
     }
 
     /** Takes over the unanswered callbacks of the replaced plan, and the hosts on which it may have left servers. */
@@ -110,13 +117,25 @@ final class PlanExecution {
 
     /** Begins every stage that can begin, sends the directives that are due, and answers a finished stop. */
     void advancePlan() {
-        while (stageIndex + 1 < stageBootOrders.size() && isStageFinished()) {
+        long nowMillis = loop.getMonotonicMillis();
+        if (lastWaitMillis != null) {
+            long waitedMillis = nowMillis - lastWaitMillis;
+            sessions.values().forEach(session -> session.extendResponseTimeout(waitedMillis));
+        }
+        stopRecorder.logKills();
+        boolean areStopsCommitted = stopRecorder.logStops();
+        while (areStopsCommitted && stageIndex + 1 < stageBootOrders.size() && isStageFinished()) {
             stageIndex++;
             sessions.forEach((host, session) -> {
                 if (isHostInStage(host)) {
                     session.replaceDirective(createDirective(host));
                 }
             });
+            areStopsCommitted = stopRecorder.logStops();
+        }
+        lastWaitMillis = areStopsCommitted ? null : nowMillis;
+        if (!areStopsCommitted) {
+            return;
         }
         if (plan.goal() == Goal.RUNNING) {
             diskAssigner.assignDisks();
@@ -133,7 +152,7 @@ final class PlanExecution {
     }
 
     List<String> listRunningServers() {
-        return listServers(HostSession::listRunningServers);
+        return listServers(session -> session.listRunningServers(plan.goal() == Goal.STOPPED));
     }
 
     /** While the goal is {@code UNCHANGED}, a moved server keeps running on its former host. */
@@ -148,8 +167,7 @@ final class PlanExecution {
 
     private void runStopCallbacks() {
         List<String> unstoppedNames = listServers(HostSession::listPossiblyRunningServers);
-        Set<String> killedNames = new TreeSet<>(listServers(HostSession::listKilledServers));
-        killedNames.addAll(ownerTable.killedServers());
+        Set<String> killedNames = new TreeSet<>(ownerTable.killedServers());
         unstoppedNames.forEach(killedNames::remove);
         var result = new StopResult(unstoppedNames, List.copyOf(killedNames));
         var callbacks = List.copyOf(stopCallbacks);
@@ -215,7 +233,7 @@ final class PlanExecution {
                 plan.epoch(),
                 assignments,
                 action == Action.OBSERVE ? Action.OBSERVE : Action.STOP,
-                plan.goal() == Goal.STOPPED,
+                StopOrder.listOrders(host, ownerTable),
                 null);
     }
 

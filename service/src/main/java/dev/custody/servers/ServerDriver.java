@@ -26,7 +26,7 @@ public interface ServerDriver {
     /** Returns the instances that an earlier run of this node left running. */
     List<ServerInstance> listAdoptedInstances();
 
-    /** Returns whether any run of this node has called {@link #requestStop} for {@code instance}, which has not exited. */
+    /** Returns whether the driver's own record of {@code instance} shows a stop, which the group's log may lack. */
     boolean wasStopRequested(ServerInstance instance);
 
     /** Returns the time between {@link #requestStop} and {@link #killInstance}. */
@@ -43,6 +43,5 @@ public interface ServerDriver {
      */
     void requestStop(ServerInstance instance) throws IOException;
 
-    /** Returns whether anything of the instance was left to kill. */
-    boolean killInstance(ServerInstance instance) throws IOException;
+    void killInstance(ServerInstance instance) throws IOException;
 }

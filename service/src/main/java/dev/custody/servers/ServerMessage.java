@@ -55,6 +55,16 @@ public sealed interface ServerMessage extends Message {
         }
     }
 
+    /** The instance must stop and, with {@code kills}, has no stop grace left. */
+    record StopOrder(@Wire(1) UUID instanceId, @Wire(2) boolean kills) {
+        static List<StopOrder> listOrders(String host, OwnerTable table) {
+            return table.stops().entrySet().stream()
+                    .filter(entry -> entry.getValue().host().equals(host))
+                    .map(entry -> new StopOrder(entry.getKey(), entry.getValue().isKilled()))
+                    .toList();
+        }
+    }
+
     /** Asks the primary to make {@code instanceId}, which has not started, the owner of the server's disks. */
     record StartRequest(@Wire(1) String serverName, @Wire(2) UUID instanceId) {}
 
@@ -64,7 +74,7 @@ public sealed interface ServerMessage extends Message {
      * @param ownersLogIndex orders the owners in directives of one version
      * @param assignments all the group's servers on that host
      * @param unlistedAction what to do with any other server of the group, which a spec change has moved or removed
-     * @param stopsGroup whether the plan stops all the group's servers
+     * @param stopOrders the committed stops of the host's instances, which apply under every action
      * @param abandonedVersion a higher version that the host holds from a history that the region has since lost
      */
     @Wire(30)
@@ -76,7 +86,7 @@ public sealed interface ServerMessage extends Message {
             @Wire(4) long epoch,
             @Wire(5) List<Assignment> assignments,
             @Wire(6) Action unlistedAction,
-            @Wire(8) boolean stopsGroup,
+            @Wire(8) List<StopOrder> stopOrders,
             @Wire(9) @Nullable DirectiveVersion abandonedVersion)
             implements ServerMessage {}
 
@@ -86,7 +96,7 @@ public sealed interface ServerMessage extends Message {
      * @param settled whether every action of directive {@code version} has succeeded, failed or timed out
      * @param runningServers includes those that are starting or stopping
      * @param stopping whether an instance is shutting down, and its stop has not timed out
-     * @param killedServers those killed at the end of their stop grace, since the directives began to stop the group
+     * @param overdueInstanceIds by server name, the instances that have outlasted their stop grace, and lack the order to kill
      */
     @Wire(31)
     record ServerReport(
@@ -98,6 +108,6 @@ public sealed interface ServerMessage extends Message {
             @Wire(6) boolean stopping,
             @Wire(7) List<StartRequest> startRequests,
             @Wire(8) List<ServerCondition> conditions,
-            @Wire(9) List<String> killedServers)
+            @Wire(9) Map<String, UUID> overdueInstanceIds)
             implements ServerMessage {}
 }

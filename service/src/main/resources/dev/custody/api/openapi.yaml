@@ -608,7 +608,7 @@ components:
       enum: [no_newer_custody, peer_unreachable, no_common_snapshot, epoch_changed, request_id_conflict,
              insufficient_space, already_standby, not_active, no_complete_snapshot, peer_active, resync_incomplete,
              final_snapshot_missing,
-             stand_down_in_progress, invalid_spec_change, unknown_driver, server_cannot_start, servers_not_running,
+             stand_down_in_progress, invalid_spec_change, unknown_driver, server_cannot_start, group_is_drill, servers_not_running,
              not_standby, split_brain_risk, group_exists,
              restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending,
              no_peer_copy, limit_exceeded, blocks_lost, copy_in_progress, clients_attached]

@@ -20,7 +20,6 @@ final class FakeDriver implements ServerDriver {
     final Set<String> serversIgnoringKill = new HashSet<>();
     int failingStopCount;
     boolean failsInspections;
-    private final Set<ServerInstance> instancesWithStopRequest = new HashSet<>();
     private final Scheduler scheduler;
     private final List<String> events;
 
@@ -36,7 +35,7 @@ final class FakeDriver implements ServerDriver {
 
     @Override
     public boolean wasStopRequested(ServerInstance instance) {
-        return instancesWithStopRequest.contains(instance);
+        return false;
     }
 
     @Override
@@ -63,7 +62,6 @@ final class FakeDriver implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) throws IOException {
-        instancesWithStopRequest.add(instance);
         if (failingStopCount > 0) {
             failingStopCount--;
             throw new IOException("the monitor does not answer");
@@ -75,12 +73,10 @@ final class FakeDriver implements ServerDriver {
     }
 
     @Override
-    public boolean killInstance(ServerInstance instance) {
-        boolean isRunning = instances.contains(instance);
+    public void killInstance(ServerInstance instance) {
         if (!serversIgnoringKill.contains(instance.serverName())) {
             endInstance(instance, "kill");
         }
-        return isRunning;
     }
 
     private void endInstance(ServerInstance instance, String cause) {

@@ -129,6 +129,27 @@ class ShardSupervisorTest {
     }
 
     @Test
+    void neitherSignalsNorKillsBeforeTheCommitAndTimesNoHostOutMeanwhile() {
+        startServers();
+        drivers.get("c").serversIgnoringStop.add("app");
+        ownerLog.commitsStops = false;
+        applyPlan("a", 1, 1, Goal.STOPPED, SERVERS);
+        assertThat(events).isEmpty();
+
+        ownerLog.commitsStops = true;
+        scheduler.runFor(FakeDriver.STOP_GRACE.dividedBy(2));
+        ownerLog.commitsStops = false;
+        scheduler.runFor(SETTLE_DURATION);
+        assertThat(events).containsExactly("stop web");
+
+        ownerLog.commitsStops = true;
+        scheduler.runFor(SETTLE_DURATION);
+        assertThat(events).containsExactly("stop web", "kill app", "stop db");
+        assertThat(stopResults).containsExactly(List.of());
+        assertThat(killedNames).containsExactly("app");
+    }
+
+    @Test
     void restartsCrashingServerWithGrowingBackoff() {
         startServers();
         for (int secondCount = 0; secondCount < 120; secondCount++) {

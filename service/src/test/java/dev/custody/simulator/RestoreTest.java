@@ -80,9 +80,16 @@ final class RestoreTest {
             assertThat(submitJob(north, GROUP_NAME, JobAction.START_DRILL, JobTarget.NONE)
                             .reason())
                     .isEqualTo(RefusalReason.GROUP_EXISTS);
-            for (JobAction action : List.of(JobAction.RELEASE, JobAction.TAKEOVER)) {
+            for (JobAction action : List.of(
+                    JobAction.RELEASE,
+                    JobAction.TAKEOVER,
+                    JobAction.FAILOVER,
+                    JobAction.RESYNC,
+                    JobAction.RESEED,
+                    JobAction.PAUSE_MIRROR,
+                    JobAction.RESUME_MIRROR)) {
                 assertThat(submitJob(north, DRILL_NAME, action, JobTarget.NONE).reason())
-                        .isEqualTo(RefusalReason.RESTORE_IN_PROGRESS);
+                        .isEqualTo(RefusalReason.GROUP_IS_DRILL);
             }
 
             runJob(north, DRILL_NAME, JobAction.STOP_DRILL, JobTarget.NONE);

@@ -8,6 +8,7 @@ import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -17,8 +18,10 @@ import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
+import dev.custody.model.ServerStopText;
 import dev.custody.servers.DirectiveVersion;
 import dev.custody.servers.ServerInstance;
+import dev.custody.servers.ServerMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands that stop servers in north, with the production supervisor there. */
 class ServerStopTest {
@@ -272,6 +274,7 @@ class ServerStopTest {
                 north,
                 current -> current.runningServers().size() == 2
                         && current.serversNotRunning().isEmpty());
+        List<ServerInstance> originals = host.listAdoptedInstances();
         host.ignoresStop = true;
         north.operator().submitJob(JobAction.FAILOVER, false, status);
         pair.scheduler.runUntil(
@@ -298,11 +301,10 @@ class ServerStopTest {
                 .result();
 
         assertThat(result.outcome()).isEqualTo(Outcome.INTERRUPTED);
-        assertThat(result.message()).contains("killed after stop_grace").endsWith(": app");
+        assertNamesExactlyTheKilledServers(result, originals);
     }
 
     @Test
-    @ExpectedToFail(value = "the result precedes the kill", withExceptions = AssertionError.class)
     void abortedFailoverNamesAKillThatFollowsTheAbort() {
         startServer();
         ServerInstance original = host.listAdoptedInstances().getFirst();
@@ -310,17 +312,62 @@ class ServerStopTest {
         GroupRequest.AbortAttempt abort = submitAbortableFailover();
         pair.scheduler.runFor(Duration.ofSeconds(2));
 
-        north.awaitReply(GROUP_NAME, abort);
+        assertThat(north.awaitReply(GROUP_NAME, abort).result().message())
+                .endsWith(ServerStopText.STOPPING_PREFIX + "db");
         pair.scheduler.runUntil(
                 "db is killed", () -> !host.listAdoptedInstances().contains(original), Duration.ofMinutes(1));
 
         assertThat(north.awaitReply(GROUP_NAME, abort).result().message()).endsWith(": db");
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(north.region().listAuditEvents(GROUP_NAME).getLast())
+                .extracting(AuditEvent::action, AuditEvent::requestId, AuditEvent::detail)
+                .containsExactly(
+                        "kill_server", abort.requestId(), ServerStopText.KILLED_PREFIX + "db on " + hostNode.getName());
+    }
+
+    /** A simulated host records no stop. */
+    @Test
+    void replacesAHungServerWhoseHostRestartsAfterItsStopWasAborted() {
+        startServer();
+        ServerInstance original = host.listAdoptedInstances().getFirst();
+        host.ignoresStop = true;
+        host.stopGrace = Duration.ofSeconds(30);
+        GroupRequest.AbortAttempt abort = submitAbortableFailover();
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        north.awaitReply(GROUP_NAME, abort);
+
+        hostNode.crash();
+        hostNode.start();
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(north.awaitStatus(GROUP_NAME).serversNotRunning())
+                .map(ServerCondition::message)
+                .containsExactly("stopping the previous instance");
+
+        pair.scheduler.runFor(host.stopGrace);
+        assertThat(host.listAdoptedInstances()).hasSize(1).doesNotContain(original);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after a server's restart, only the primary's memory holds its kill",
-            withExceptions = AssertionError.class)
+    void namesAKillWhoseHostRestartsBeforeItReports() {
+        startServer();
+        host.ignoresStop = true;
+        north.region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof ServerMessage.ServerReport
+                        && host.listAdoptedInstances().isEmpty());
+        north.operator().submitJob(JobAction.RELEASE, false, north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runUntil(
+                "db is killed", () -> host.listAdoptedInstances().isEmpty(), Duration.ofMinutes(1));
+
+        hostNode.crash();
+        hostNode.start();
+        north.region().getNetwork().setDropFilter(_ -> false);
+        north.awaitJobs();
+
+        assertThat(north.operator().getLatestResult().message()).endsWith(ServerStopText.KILLED_PREFIX + "db");
+    }
+
+    @Test
     void abortedFailoverNamesAKillAfterTwoPrimaryFailures() {
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
         Map<String, String> hostsByRegion = Map.of("north", hostNode.getName());
@@ -332,6 +379,7 @@ class ServerStopTest {
                 north,
                 status -> status.runningServers().size() == 2
                         && status.serversNotRunning().isEmpty());
+        List<ServerInstance> originals = host.listAdoptedInstances();
         host.ignoresStop = true;
         GroupRequest.AbortAttempt abort = submitAbortableFailover();
         pair.scheduler.runUntil(
@@ -348,7 +396,18 @@ class ServerStopTest {
         pair.restartRegion(north, _ -> {});
         north.region().getNetwork().setDropFilter(_ -> false);
 
-        assertThat(north.awaitReply(GROUP_NAME, abort).result().message()).endsWith(": app");
+        assertNamesExactlyTheKilledServers(north.awaitReply(GROUP_NAME, abort).result(), originals);
+    }
+
+    /** The host ignores stop signals, so each of {@code originals} that it no longer runs has been killed. */
+    private void assertNamesExactlyTheKilledServers(CommandResult result, List<ServerInstance> originals) {
+        List<String> killedNames = originals.stream()
+                .filter(instance -> !host.listAdoptedInstances().contains(instance))
+                .map(ServerInstance::serverName)
+                .sorted()
+                .toList();
+        assertThat(killedNames).contains("app");
+        assertThat(result.message()).endsWith(ServerStopText.KILLED_PREFIX + String.join(", ", killedNames));
     }
 
     /** Returns the request that aborts the submitted attempt. */

@@ -10,11 +10,9 @@ import dev.custody.servers.ShardSupervisor;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The driver of one node, for the production supervisor. Its instances outlive the node, and write until they exit. */
 final class SimulatedHost implements ServerDriver {
@@ -26,7 +24,6 @@ final class SimulatedHost implements ServerDriver {
 
     boolean ignoresStop;
     Duration stopGrace = STOP_GRACE;
-    private final Set<ServerInstance> instancesWithStopRequest = new HashSet<>();
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final Map<ServerInstance, List<RecordAppender>> instances = new LinkedHashMap<>();
@@ -80,7 +77,7 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public boolean wasStopRequested(ServerInstance instance) {
-        return instancesWithStopRequest.contains(instance);
+        return false;
     }
 
     @Override
@@ -105,7 +102,6 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) {
-        instancesWithStopRequest.add(instance);
         if (ignoresStop) {
             return;
         }
@@ -114,8 +110,8 @@ final class SimulatedHost implements ServerDriver {
     }
 
     @Override
-    public boolean killInstance(ServerInstance instance) {
+    public void killInstance(ServerInstance instance) {
         instances.getOrDefault(instance, List.of()).forEach(RecordAppender::stopAppending);
-        return instances.remove(instance) != null;
+        instances.remove(instance);
     }
 }

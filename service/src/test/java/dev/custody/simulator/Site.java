@@ -73,8 +73,8 @@ record Site(
         scheduler.runUntil(
                 "the audit trail of %s in %s holds %s".formatted(groupName, region.getName(), expected),
                 () -> region.listAuditEvents(groupName).stream()
-                        .filter(event ->
-                                !List.of("begin_stand_down", "become_standby").contains(event.action()))
+                        .filter(event -> !List.of("begin_stand_down", "become_standby", "kill_server")
+                                .contains(event.action()))
                         .filter(event -> !(List.of("keep_branch", "hold_backup", "unhold_backup")
                                         .contains(event.action())
                                 && event.requestId().isEmpty()))

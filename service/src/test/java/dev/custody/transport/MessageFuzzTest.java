@@ -172,7 +172,15 @@ final class MessageFuzzTest {
                         new ReplicationMessage.DiscardCopy(id, 1, 1, 1),
                         new ReplicationMessage.RepairBlocks(id, range, 1, blocks, 1, 1),
                         new ServerMessage.ServerDirective(
-                                id, "orders", version, 9, 1, assignments, ServerMessage.Action.STOP, true, version),
+                                id,
+                                "orders",
+                                version,
+                                9,
+                                1,
+                                assignments,
+                                ServerMessage.Action.STOP,
+                                List.of(new ServerMessage.StopOrder(id, true)),
+                                version),
                         new ServerMessage.ServerReport(
                                 id,
                                 version,
@@ -182,7 +190,7 @@ final class MessageFuzzTest {
                                 false,
                                 List.of(new ServerMessage.StartRequest("web", id)),
                                 List.of(ServerCondition.createUnreported("web", "north-1")),
-                                List.of("app")),
+                                Map.of("app", id)),
                         new PeerDirectoryMessage(new RegionIdentity(
                                 "north",
                                 id,

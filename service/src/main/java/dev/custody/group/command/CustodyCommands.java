@@ -86,8 +86,7 @@ public final class CustodyCommands {
             return;
         }
         Consumer<StopResult> logRelease = unstoppedServers -> {
-            if (!run.answerIfClosed()
-                    && !run.refuseIfPresent(servers.addStopEffects(run, checkRelease(run), unstoppedServers), null)) {
+            if (!run.answerIfClosed() && !run.refuseIfPresent(servers.addStopEffects(run, checkRelease(run)), null)) {
                 long epoch = getCustody().current().epoch();
                 run.finish(
                         CommandResults.createRunning(
@@ -168,7 +167,7 @@ public final class CustodyCommands {
                     CommandResults.createInterrupted(
                             request.requestId(),
                             getCustody().current().epoch(),
-                            context.takeKilledServers(request.action())))));
+                            context.getProposed().getServerStops()))));
         }
         answerFromTable(request.requestId(), respond);
     }

@@ -99,8 +99,7 @@ public final class FailoverSource {
                 // A spec may have been applied during the stop.
                 refusal = checkPeerHosts(report);
             }
-            if (!run.answerIfClosed()
-                    && !run.refuseIfPresent(servers.addStopEffects(run, refusal, unstoppedServers), null)) {
+            if (!run.answerIfClosed() && !run.refuseIfPresent(servers.addStopEffects(run, refusal), null)) {
                 logRelease(run, unstoppedServers, context.getLoop().getMonotonicMillis() - startMillis);
             }
         });

@@ -146,12 +146,13 @@ public final class GroupChanges {
     }
 
     private void setPaused(AttemptRun run, boolean paused) {
-        if (isAllowed(
-                run,
-                () -> context.getRules()
-                        .checkRelease(
-                                context.getProposed().getCustody(),
-                                run.attempt().expectedEpoch()))) {
+        if (isAllowed(run, rules::checkNotDrill)
+                && isAllowed(
+                        run,
+                        () -> context.getRules()
+                                .checkRelease(
+                                        context.getProposed().getCustody(),
+                                        run.attempt().expectedEpoch()))) {
             run.finish(
                     createDone(paused ? "mirroring is paused" : "mirroring is resumed"),
                     entry -> new GroupCommand.SetPaused(entry, paused));
@@ -297,7 +298,9 @@ public final class GroupChanges {
             return refusal != null || purges ? refusal : rules.checkFinalBackup();
         };
         Consumer<StopResult> logDeletion = unstoppedServers -> run.finish(
-                describeDeletion(purges ? null : generateBackupId(run), unstoppedServers),
+                run.attempt().dryRun()
+                        ? describeDeletionDryRun(purges)
+                        : describeDeletion(purges ? null : generateBackupId(run), unstoppedServers),
                 entry -> new GroupCommand.DeleteGroup(
                         entry, context.generateId(), context.getRegions().localRegion()),
                 SnapshotChain.ERASURE);
@@ -334,10 +337,8 @@ public final class GroupChanges {
             Supplier<@Nullable Refusal> check,
             boolean hasPeerAnswered) {
         runWithStoppedServers(run, check, unstoppedServers -> {
-            UnaryOperator<Refusal> addStopEffects =
-                    refusal -> requireNonNull(servers.addStopEffects(run, refusal, unstoppedServers));
-            Supplier<@Nullable Refusal> checkAfterStop =
-                    () -> servers.addStopEffects(run, check.get(), unstoppedServers);
+            UnaryOperator<Refusal> addStopEffects = refusal -> requireNonNull(servers.addStopEffects(run, refusal));
+            Supplier<@Nullable Refusal> checkAfterStop = () -> servers.addStopEffects(run, check.get());
             runWithoutUnmanagedClients(run, force, checkAfterStop, addStopEffects, () -> {
                 if (!hasPeerAnswered || run.attempt().dryRun()) {
                     logRestore(run, backup, unstoppedServers);
@@ -348,9 +349,7 @@ public final class GroupChanges {
                     runningFinalPeerCheckCount--;
                     if (isAllowed(run, checkAfterStop)
                             && isAllowed(
-                                    run,
-                                    () -> servers.addStopEffects(
-                                            run, rules.checkRestoreAgainstPeer(report), unstoppedServers))) {
+                                    run, () -> servers.addStopEffects(run, rules.checkRestoreAgainstPeer(report)))) {
                         logRestore(run, backup, unstoppedServers);
                     }
                 });
@@ -417,7 +416,7 @@ public final class GroupChanges {
             return;
         }
         context.publish(() -> servers.stopServers(run, unstoppedServers -> {
-            if (isAllowed(run, () -> servers.addStopEffects(run, check.get(), unstoppedServers))) {
+            if (isAllowed(run, () -> servers.addStopEffects(run, check.get()))) {
                 change.accept(unstoppedServers);
             }
         }));
@@ -458,6 +457,14 @@ public final class GroupChanges {
 
     private StoredBackup getBackup(JobTarget target) {
         return requireNonNull(context.getProposed().findBackupOrFork(requireNonNull(target.backupId())));
+    }
+
+    private CommandResult describeDeletionDryRun(boolean purges) {
+        String backupText = purges
+                ? " without a backup"
+                : "; a backup would keep the final state for %d hours"
+                        .formatted(Backup.DELETED_GROUP_RETENTION.toHours());
+        return createDone("would be deleted" + backupText + UnmanagedClientCheck.formatWarning(context));
     }
 
     /** {@link ReleaseCompletion} ends the deletion of a group that is mirrored. */

@@ -43,12 +43,20 @@ public record AttemptRun(
         } else if (!context.continuesTerm(attempt.term())) {
             finish(
                     CommandResults.createInterrupted(
-                            attempt.requestId(), getEpoch(), context.takeKilledServers(action)),
+                            attempt.requestId(),
+                            getEpoch(),
+                            context.getProposed().getServerStops()),
                     GroupCommand.CloseAttempt::new);
         } else {
             return false;
         }
         return true;
+    }
+
+    /** Returns whether the attempt's result has been proposed. */
+    boolean hasResult() {
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(attempt.requestId());
+        return entry != null && entry.answersAttempt(attempt.number());
     }
 
     /** Returns this attempt, with an answer that is sent only once {@code wait} runs its argument. */

@@ -92,7 +92,7 @@ public record ChangeRules(PrimaryContext context) {
     public @Nullable Refusal checkNotDrill() {
         return Names.isDrillName(context.getGroupName())
                 ? refuse(
-                        RefusalReason.RESTORE_IN_PROGRESS,
+                        RefusalReason.GROUP_IS_DRILL,
                         "{group} is a drill, which is not mirrored. Next: custody drill stop {group}")
                 : null;
     }

@@ -1,6 +1,7 @@
 package dev.custody.group.primary;
 
 import dev.custody.custody.Refusal;
+import dev.custody.group.state.ServerStops;
 import dev.custody.model.CommandResult;
 import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
@@ -42,13 +43,19 @@ public final class CommandResults {
         return new CommandResult(Outcome.FAILED, null, message, epoch, null, null);
     }
 
-    public static CommandResult createInterrupted(String requestId, long epoch, List<String> killedNames) {
+    public static CommandResult createInterrupted(String requestId, long epoch, ServerStops stops) {
         String message = "interrupted; %s. Next: repeat the command with --request-id %s%s"
-                .formatted(ServerStopText.ABORTED_EFFECT, requestId, describeKilled(killedNames));
+                .formatted(ServerStopText.ABORTED_EFFECT, requestId, describeAbandonedStop(requestId, stops));
         return new CommandResult(Outcome.INTERRUPTED, null, message, epoch, null, null);
     }
 
-    static String describeKilled(List<String> killedNames) {
+    /** Names the servers that a request which has not acted has killed, or may yet kill. */
+    static String describeAbandonedStop(String requestId, ServerStops stops) {
+        return describeServers(ServerStopText.STOPPING_PREFIX, stops.listStoppingServers(requestId))
+                + describeKilled(stops.listKilledServers(requestId));
+    }
+
+    private static String describeKilled(List<String> killedNames) {
         return describeServers(ServerStopText.KILLED_PREFIX, killedNames);
     }
 

@@ -13,7 +13,6 @@ import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
-import dev.custody.model.JobAction;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
@@ -25,10 +24,8 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.StateBudget;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -60,16 +57,6 @@ public final class PrimaryContext {
     private final PeerDeletions peerDeletions = new PeerDeletions();
     private BackupUsage peerBackupUsage = BackupUsage.NONE;
     private boolean stopped;
-
-    private static final Set<JobAction> STOPPING_ACTIONS = EnumSet.of(
-            JobAction.RELEASE,
-            JobAction.FAILOVER,
-            JobAction.RESTORE_IN_PLACE,
-            JobAction.DELETE_GROUP,
-            JobAction.STOP_DRILL);
-
-    /** The servers that an earlier primary's unfinished stop killed. Their restart removes them from the log's list. */
-    private List<String> inheritedKills = List.of();
 
     public PrimaryContext(
             Placement placement,
@@ -288,21 +275,5 @@ public final class PrimaryContext {
 
         @Override
         public void writeBlocks(long layerId) {}
-    }
-
-    void setInheritedKills(List<String> serverNames) {
-        inheritedKills = serverNames;
-    }
-
-    /** Returns the servers that the stop of an interrupted {@code action} has killed. Inherited ones are returned once. */
-    public List<String> takeKilledServers(@Nullable JobAction action) {
-        if (!STOPPING_ACTIONS.contains(action)
-                || !getProposed().getCustody().current().isActive()) {
-            return List.of();
-        }
-        List<String> serverNames =
-                inheritedKills.isEmpty() ? getProposed().getOwners().listKilledServers() : inheritedKills;
-        inheritedKills = List.of();
-        return serverNames;
     }
 }

@@ -1,33 +1,43 @@
 package dev.custody.group.primary;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.ServerStops.Stop;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the disks' owners for one plan, whose servers attach at {@code epoch}. */
 final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     private final PrimaryContext context;
     private final long epoch;
+    private final Supplier<@Nullable List<String>> stopRequestIds;
 
     /** Cached, because the supervisor asks on every tick. */
     private OwnerTable table = OwnerTable.EMPTY;
 
-    PrimaryOwnerLog(PrimaryContext context, long epoch) {
+    /** {@code stopRequestIds} supplies the requests that wait for the plan, or null if it may begin no further stop. */
+    PrimaryOwnerLog(PrimaryContext context, long epoch, Supplier<@Nullable List<String>> stopRequestIds) {
         this.context = context;
         this.epoch = epoch;
+        this.stopRequestIds = stopRequestIds;
     }
 
     @Override
     public OwnerTable getOwnerTable() {
         GroupState state = context.getCommitted();
-        long logIndex = state.getOwners().getLogIndex();
+        long logIndex =
+                Math.max(state.getOwners().getLogIndex(), state.getServerStops().getLogIndex());
         if (logIndex != table.logIndex()) {
             table = new OwnerTable(
                     logIndex,
@@ -35,6 +45,7 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
                             ? state.getOwners().mapOwnersByName(listDiskNames(state), context.getRecoveryTerm())
                             : Map.of(),
                     state.getOwners().copyInstanceIds(),
+                    new TreeMap<>(state.getServerStops().getStops()),
                     state.getOwners().listKilledServers());
         }
         return table;
@@ -53,8 +64,31 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     }
 
     @Override
-    public void removeInstances(List<UUID> instanceIds, List<String> killedServers) {
-        context.propose(new GroupCommand.RemoveInstances(instanceIds, killedServers));
+    public boolean logStops(Map<UUID, Stop> stops) {
+        List<String> requestIds = stopRequestIds.get();
+        Map<UUID, Stop> changedStops = new TreeMap<>();
+        stops.forEach((instanceId, stop) -> {
+            Stop logged = context.getProposed().getServerStops().getStops().get(instanceId);
+            if (logged == null ? requestIds == null && !stop.isKilled() : logged.isKilled()) {
+                return;
+            }
+            Set<String> mergedIds = new LinkedHashSet<>(logged == null ? List.of() : logged.requestIds());
+            mergedIds.addAll(requireNonNullElse(requestIds, List.of()));
+            var merged = new Stop(stop.host(), stop.serverName(), List.copyOf(mergedIds), stop.isKilled());
+            if (!merged.equals(logged)) {
+                changedStops.put(instanceId, merged);
+            }
+        });
+        if (!changedStops.isEmpty()) {
+            context.propose(new GroupCommand.StopInstances(
+                    changedStops, context.getLoop().getWallClockMillis()));
+        }
+        return getOwnerTable().stops().keySet().containsAll(stops.keySet());
+    }
+
+    @Override
+    public void removeInstances(List<UUID> instanceIds) {
+        context.propose(new GroupCommand.RemoveInstances(instanceIds, List.of()));
     }
 
     @Override

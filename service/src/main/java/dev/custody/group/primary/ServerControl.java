@@ -10,6 +10,8 @@ import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +43,6 @@ public final class ServerControl {
         this.supervisor = supervisor;
         this.initialEpoch = context.getCommitted().getCustody().current().epoch();
         this.peerWaitEndMillis = context.getLoop().getMonotonicMillis() + PEER_WAIT_MILLIS;
-        if (allowsServers(context.getProposed().getCustody())) {
-            context.setInheritedKills(context.getProposed().getOwners().listKilledServers());
-        }
     }
 
     /** Stops the servers, including those that the spec no longer manages. If none can be running, it calls back at once. */
@@ -57,10 +56,9 @@ public final class ServerControl {
         if (servers.isEmpty()
                 && context.getCommitted().getOwners().isEmpty()
                 && !supervisor.hasHosts(context.getGroupId())) {
-            callback.accept(StopResult.CLEAN);
+            answerRequest(new StopRequest(run, callback), StopResult.CLEAN);
             return;
         }
-        context.setInheritedKills(List.of());
         stopRequests.add(new StopRequest(run, callback));
         if (stopRequests.size() == 1) {
             issueOrder(new Order(Goal.STOPPED, 0, servers, context.getHomeNode()));
@@ -127,7 +125,7 @@ public final class ServerControl {
     }
 
     /** Adds what a refusal after a stop cannot undo: a kill, and the stop itself on a side that the peer has superseded. */
-    public @Nullable Refusal addStopEffects(AttemptRun run, @Nullable Refusal refusal, StopResult result) {
+    public @Nullable Refusal addStopEffects(AttemptRun run, @Nullable Refusal refusal) {
         if (refusal == null || run.attempt().dryRun()) {
             return refusal;
         }
@@ -139,7 +137,11 @@ public final class ServerControl {
         return context.getRules()
                 .refuse(
                         refusal.reason(),
-                        prefix + refusal.message() + CommandResults.describeKilled(result.killedNames()));
+                        prefix
+                                + refusal.message()
+                                + CommandResults.describeAbandonedStop(
+                                        run.attempt().requestId(),
+                                        context.getProposed().getServerStops()));
     }
 
     public void stop() {
@@ -164,13 +166,41 @@ public final class ServerControl {
                 newOrder.goal(),
                 newOrder.servers(),
                 context.getHomeNode());
-        supervisor.applyPlan(plan, new PrimaryOwnerLog(context, plan.epoch()), stopResult -> {
-            if (plan.sequence() == sequence) {
-                List<StopRequest> requests = List.copyOf(stopRequests);
-                stopRequests.clear();
-                requests.forEach(request -> request.callback().accept(stopResult));
+        supervisor.applyPlan(
+                plan, new PrimaryOwnerLog(context, plan.epoch(), () -> findStopRequestIds(plan.goal())), stopResult -> {
+                    if (plan.sequence() == sequence) {
+                        List<StopRequest> requests = List.copyOf(stopRequests);
+                        stopRequests.clear();
+                        requests.forEach(request -> answerRequest(request, stopResult));
+                    }
+                });
+    }
+
+    /** Adds the kills of the request's earlier attempts, whose servers have restarted since. */
+    private void answerRequest(StopRequest request, StopResult result) {
+        Set<String> killedNames = new TreeSet<>(result.killedNames());
+        if (request.run() != null) {
+            killedNames.addAll(context.getProposed()
+                    .getServerStops()
+                    .listKilledServers(request.run().attempt().requestId()));
+            result.unstoppedNames().forEach(killedNames::remove);
+        }
+        request.callback().accept(new StopResult(result.unstoppedNames(), List.copyOf(killedNames)));
+    }
+
+    /** Returns null if the plan stops the servers only for requests that have ended, whose results could name no further server. */
+    private @Nullable List<String> findStopRequestIds(Goal goal) {
+        RegionCustody custody = context.getProposed().getCustody();
+        List<String> requestIds = new ArrayList<>();
+        for (StopRequest request : stopRequests) {
+            if (request.run() != null && !request.run().hasResult()) {
+                requestIds.add(request.run().attempt().requestId());
             }
-        });
+        }
+        if (custody.demotion() != null) {
+            requestIds.add(custody.demotion().requestId());
+        }
+        return goal == Goal.STOPPED && requestIds.isEmpty() && allowsServers(custody) ? null : requestIds;
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing two equal specs on every tick costs more than filtering again.

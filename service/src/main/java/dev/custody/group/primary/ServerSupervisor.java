@@ -1,6 +1,7 @@
 package dev.custody.group.primary;
 
 import dev.custody.group.state.DiskOwners;
+import dev.custody.group.state.ServerStops;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
@@ -39,18 +40,20 @@ public interface ServerSupervisor {
             String homeNode) {}
 
     /**
-     * The committed {@link DiskOwners}, as of the entry {@code logIndex}.
+     * The committed {@link DiskOwners} and {@link ServerStops}, as of the entry {@code logIndex}.
      *
      * @param owners by disk name
      * @param instanceIds the instances that may be running, by host and then by server name
+     * @param stops by instance ID
      * @param killedServers those that a stop of the group has killed, since an instance last started
      */
     record OwnerTable(
             long logIndex,
             Map<String, DiskOwners.Owner> owners,
             Map<String, Map<String, UUID>> instanceIds,
+            Map<UUID, ServerStops.Stop> stops,
             List<String> killedServers) {
-        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of(), Map.of(), List.of());
+        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of(), Map.of(), Map.of(), List.of());
 
         public Map<String, UUID> getInstanceIds(String host) {
             return instanceIds.getOrDefault(host, Map.of());
@@ -67,8 +70,10 @@ public interface ServerSupervisor {
          */
         long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner, @Nullable String serverName);
 
-        /** Also adds {@code killedServers} to those of the table. */
-        void removeInstances(List<UUID> instanceIds, List<String> killedServers);
+        /** Proposes what the log lacks of {@code stops}, with the waiting requests' IDs. Returns whether each instance has a committed stop. */
+        boolean logStops(Map<UUID, ServerStops.Stop> stops);
+
+        void removeInstances(List<UUID> instanceIds);
 
         /** Runs {@code callback} only if this node is still the group's primary after this call. */
         void confirmTerm(Runnable callback);

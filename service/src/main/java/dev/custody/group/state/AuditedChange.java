@@ -7,9 +7,12 @@ import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.ServerStopText;
 import dev.custody.model.Stored;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,7 @@ public record AuditedChange(
                         hold.timeMillis(),
                         "the copy of backup %s is %s, like its original"
                                 .formatted(hold.backupId(), hold.held() ? "held" : "not held"));
+            case GroupCommand.StopInstances stop -> describeKills(stop.listKills(), stop.timeMillis());
             case GroupCommand.SetPaused pause -> describeResult(pause.request());
             case GroupCommand.ObservePeer observation ->
                 before.state() == after.state()
@@ -149,6 +153,20 @@ public record AuditedChange(
                 groupName,
                 requireNonNullElse(outcome, AuditEvent.DONE),
                 detail);
+    }
+
+    /** The event has the ID of the latest request that waited for one of the servers. */
+    private static @Nullable AuditedChange describeKills(List<ServerStops.Stop> kills, long timeMillis) {
+        if (kills.isEmpty()) {
+            return null;
+        }
+        String requestId =
+                kills.stream().flatMap(kill -> kill.requestIds().stream()).reduce("", (_, later) -> later);
+        String detail = kills.stream()
+                .map(kill -> kill.serverName() + " on " + kill.host())
+                .collect(Collectors.joining(", ", ServerStopText.KILLED_PREFIX, ""));
+        return new AuditedChange(
+                "kill_server", timeMillis, AuditEvent.AUTOMATIC_ACTOR, requestId, detail, AuditEvent.DONE);
     }
 
     private static AuditedChange describeAutomaticChange(String action, long timeMillis, String detail) {

@@ -112,6 +112,12 @@ public final class DiskOwners {
         instanceIds.values().removeIf(Map::isEmpty);
     }
 
+    void recordKills(List<ServerStops.Stop> kills) {
+        kills.stream()
+                .filter(kill -> !kill.requestIds().isEmpty())
+                .forEach(kill -> killedServers.add(kill.serverName()));
+    }
+
     void removeOwners() {
         owners.clear();
         killedServers.clear();

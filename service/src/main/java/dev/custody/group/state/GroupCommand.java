@@ -78,7 +78,17 @@ public sealed interface GroupCommand {
     @Stored("ClearUnguardedWriters")
     record ClearUnguardedWriters() implements UnguardedWriterCommand {}
 
-    /** Records that these instances have exited, or will never start. */
+    /** Adds or replaces entries of {@link ServerStops}. It never replaces that of a killed instance. */
+    @Stored("StopInstances")
+    record StopInstances(
+            @Stored("stops") Map<UUID, ServerStops.Stop> stops,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {
+        List<ServerStops.Stop> listKills() {
+            return stops.values().stream().filter(ServerStops.Stop::isKilled).toList();
+        }
+    }
+
+    /** Records that these instances have exited, or will never start. Only entries of 0.3.0 have {@code killedServers}. */
     @Stored("RemoveInstances")
     record RemoveInstances(
             @Stored("instanceIds") List<UUID> instanceIds,

@@ -97,6 +97,9 @@ public final class GroupState {
     @Stored("owners")
     private final DiskOwners owners = new DiskOwners();
 
+    @Stored("serverStops")
+    private final ServerStops serverStops = new ServerStops();
+
     @Stored("unguardedWriters")
     private final UnguardedWriters unguardedWriters = new UnguardedWriters();
 
@@ -257,6 +260,10 @@ public final class GroupState {
         return unguardedWriters.describeWriters(writers.keySet(), chain.getLayout());
     }
 
+    public ServerStops getServerStops() {
+        return serverStops;
+    }
+
     public DiskOwners getOwners() {
         return owners;
     }
@@ -393,8 +400,18 @@ public final class GroupState {
                 }
             }
             case GroupCommand.UnguardedWriterCommand writerCommand -> unguardedWriters.apply(writerCommand);
-            case GroupCommand.AssignDisks assignment -> owners.apply(index, assignment);
-            case GroupCommand.RemoveInstances removal -> owners.removeInstances(index, removal);
+            case GroupCommand.AssignDisks assignment -> {
+                owners.apply(index, assignment);
+                serverStops.removePredecessor(assignment);
+            }
+            case GroupCommand.StopInstances stop -> {
+                owners.recordKills(stop.listKills());
+                serverStops.recordStops(index, stop);
+            }
+            case GroupCommand.RemoveInstances removal -> {
+                owners.removeInstances(index, removal);
+                serverStops.removeStops(removal.instanceIds());
+            }
             case GroupCommand.Create create -> {
                 creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));
                 creations

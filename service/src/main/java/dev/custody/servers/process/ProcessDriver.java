@@ -185,9 +185,6 @@ public final class ProcessDriver implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) throws IOException {
-        if (!wasStopRequested(instance)) {
-            saveStopPhase(instance, StopPhase.REQUESTED);
-        }
         ProcessStatus leader = getRecord(instance).findLiveLeader();
         QemuMonitor monitor = leader == null ? null : findMonitor(getRecord(instance), leader);
         if (monitor != null) {
@@ -200,16 +197,14 @@ public final class ProcessDriver implements ServerDriver {
                             .filter(getRecord(instance)::isInSession)
                             .toList(),
                     ProcessHandle::destroy);
-            saveStopPhase(instance, StopPhase.SIGNALLED);
+            recordSignal(instance);
         }
         instancesWithUnsignalledDaemons.add(instance.instanceId());
     }
 
     @Override
-    public boolean killInstance(ServerInstance instance) throws IOException {
-        List<ProcessStatus> processes = listProcesses(instance);
-        signalProcesses(processes, ProcessHandle::destroyForcibly);
-        return !processes.isEmpty();
+    public void killInstance(ServerInstance instance) throws IOException {
+        signalProcesses(listProcesses(instance), ProcessHandle::destroyForcibly);
     }
 
     private boolean hasQemuDefinition(ServerInstance instance) {
@@ -302,16 +297,15 @@ public final class ProcessDriver implements ServerDriver {
         store.updateRecord(record);
     }
 
-    /** A write error must not prevent the stop signal. */
-    private void saveStopPhase(ServerInstance instance, StopPhase phase) {
+    /** The signal has been sent, so a write error must not fail the call. */
+    private void recordSignal(ServerInstance instance) {
         try {
-            saveRecord(getRecord(instance).withStopPhase(phase));
+            saveRecord(getRecord(instance).withStopPhase(StopPhase.SIGNALLED));
         } catch (IOException exception) {
             LOG.warn(
-                    "group={} server={}: cannot record stopPhase={}",
+                    "group={} server={}: cannot record its SIGTERM",
                     instance.groupName(),
                     instance.serverName(),
-                    phase,
                     exception);
         }
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDirectory tells this node's records from those of other nodes on the machine
  * @param leader the process that the driver started, which leads its own session
  * @param driver null in the records of releases up to 0.2.0
- * @param stopPhase null until a stop is requested, and in the records of releases up to 0.2.0
+ * @param stopPhase null until the session is signalled, and in the records of releases up to 0.2.0
  */
 record ProcessRecord(
         @Stored("formatVersion") int formatVersion,
@@ -39,7 +39,7 @@ record ProcessRecord(
 
     /** The stored names have equal lengths, because a record is overwritten without truncation. */
     enum StopPhase {
-        /** The stop signal may not have been sent. */
+        /** The stop signal may not have been sent. Only 0.3.0 wrote this phase. */
         @Stored("requested")
         REQUESTED,
         /** The session has received SIGTERM. */

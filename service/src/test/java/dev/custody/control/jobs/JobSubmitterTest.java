@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.group.primary.CommandResults;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.ServerStops;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerStopText;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,13 +82,23 @@ class JobSubmitterTest {
     @Test
     void cancellationKeepsTheNamesOfKilledServers() {
         GroupProgress running = simulation.submitJob(1).groups().getFirst().applyDispatch(0, 1);
-        CommandResult answer = CommandResults.createInterrupted("request", 3, List.of("db"));
+        var state = new GroupState();
+        state.apply(
+                1,
+                new GroupCommand.StopInstances(
+                        Map.of(
+                                new UUID(0, 1), new ServerStops.Stop("north-1", "app", List.of("request"), false),
+                                new UUID(0, 2), new ServerStops.Stop("north-1", "db", List.of("request"), true)),
+                        0),
+                null);
+        CommandResult answer = CommandResults.createInterrupted("request", 3, state.getServerStops());
 
         assertThat(List.of(
                         running.applyCancel(true).applyCompletion(answer),
                         running.applyCompletion(answer).applyCancel(true)))
                 .allSatisfy(group -> assertThat(group.result().message())
                         .startsWith("cancelled")
+                        .contains(ServerStopText.STOPPING_PREFIX + "app")
                         .endsWith(": db"));
     }
 

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProcessDriverTest {
     private final ServerInstance instance = new ServerInstance(
@@ -122,23 +121,6 @@ class ProcessDriverTest {
         waitForState(restartedDriver, State.EXITED);
 
         assertThat(Files.readAllLines(directory.resolve("signals"))).containsExactly("TERM");
-    }
-
-    @Test
-    @ExpectedToFail(value = "only the process record holds a stop request", withExceptions = AssertionError.class)
-    void adoptsStopRequestWhoseRecordCouldNotBeWritten() throws IOException {
-        Path directory = dataDirectory.resolve("servers/orders");
-        ProcessDriver driver = openDriver("sh", "-c", "trap '' TERM; touch ready; sleep 60");
-        driver.startInstance(instance, createServer(Map.of()));
-        await().until(() -> Files.exists(directory.resolve("ready")));
-        Path recordFile = directory.resolve("db.process");
-        Path savedFile = Files.move(recordFile, directory.resolve("saved"));
-        Files.createDirectory(recordFile);
-        driver.requestStop(instance);
-        Files.delete(recordFile);
-        Files.move(savedFile, recordFile);
-
-        assertThat(openDriver("false").wasStopRequested(instance)).isTrue();
     }
 
     @Test
