@@ -13,7 +13,7 @@ export const PROTECTIONS = {
   no_common_snapshot: { tone: 'danger', meaning: 'The standby has to be reseeded' },
   standby_full: { tone: 'danger', meaning: 'The standby has no space for deltas' },
   peer_unreachable: { tone: 'warning', meaning: 'A region cannot reach the other one' },
-  unknown: { tone: 'warning', meaning: 'No active side has answered' },
+  unknown: { tone: 'warning', meaning: 'No active side has answered, or it awaits the other region’s record' },
   paused: { tone: 'neutral', meaning: 'An operator has paused the mirror' },
   resyncing: { tone: 'busy', meaning: 'The survivor’s changes are on their way' },
   catching_up: { tone: 'busy', meaning: 'The standby is not yet within the recovery point objective' },

@@ -1,5 +1,5 @@
-import { h } from 'preact';
-import { formatCount } from '../model/format.js';
+import { Fragment, h } from 'preact';
+import { abbreviateNames, formatCount } from '../model/format.js';
 import { Notice } from './basics.js';
 
 const MAX_NAME_COUNT = 20;
@@ -9,11 +9,44 @@ const RESTRICTIONS = /** @type {const} */ ([
   { restriction: 'paced', tone: 'warning', meaning: 'They are slowed to the rate that the link delivers.' },
 ]);
 
+/** @type {Record<Schema<'SuspensionReason'>, string>} */
+const SUSPENSION_CAUSES = {
+  cut: 'a cut between the regions',
+  split: 'a split',
+  pause: 'a pause of the mirror',
+  seeding: 'the first copy to the standby',
+  reseed: 'a reseed',
+  peer_replaced: 'a replaced or restored region',
+  upgrade: 'a backlog from before the upgrade',
+};
+
+/** @param {{groups: import('../model/fleet.js').Group[]}} props */
+export function WriteRestrictionNotices(props) {
+  return h(Fragment, null, h(RestrictionNotices, props), h(SuspensionNotices, props));
+}
+
+/** @param {{groups: import('../model/fleet.js').Group[]}} props */
+function SuspensionNotices({ groups }) {
+  return Object.entries(SUSPENSION_CAUSES).map(([reason, cause]) => {
+    const names = groups
+      .filter((group) => !group.isStale && [...group.sides.values()].some((side) => side.rpo_suspension === reason))
+      .map((group) => group.name);
+    return (
+      names.length > 0 &&
+      h(
+        Notice,
+        { tone: 'warning', title: `The RPO of ${formatCount(names.length, 'group')} is suspended by ${cause}.` },
+        `Writes may pass it until the standby has caught up: ${abbreviateNames(names)}.`,
+      )
+    );
+  });
+}
+
 /**
  * Names the groups whose writers wait for the mirror, in the command that releases them.
  * @param {{groups: import('../model/fleet.js').Group[]}} props
  */
-export function WriteRestrictionNotices({ groups }) {
+function RestrictionNotices({ groups }) {
   return RESTRICTIONS.map(({ restriction, tone, meaning }) => {
     const names = groups
       .filter(

@@ -60,6 +60,14 @@ export function isSplit(group) {
   return ['split', 'possibly_split'].includes(mergeProtection([...group.sides.values()]).protection);
 }
 
+/** A region did not answer for the group, and the other one has no contact with it either. @param {Group} group */
+export function isSplitUnknown(group) {
+  const sides = [...group.sides.values()];
+  return (
+    !isSplit(group) && sides.length < 2 && sides.every((side) => side.state !== 'standby' && !side.peer?.reachable)
+  );
+}
+
 /** Lists the regions that did not answer for every group. @param {Fleet} fleet */
 export function listRegionsWithoutStatus(fleet) {
   return listIncompleteRegions(fleet.polls, ({ groups }) => groups.every(({ status }) => status !== null));

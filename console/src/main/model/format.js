@@ -64,3 +64,9 @@ export function formatDivergence(status) {
   const zeroedBytes = status.diverged_bytes - status.diverged_data_bytes;
   return formatBytes(status.diverged_data_bytes) + (zeroedBytes > 0 ? ` + ${formatBytes(zeroedBytes)} zeroed` : '');
 }
+
+/** @param {string[]} names */
+export function abbreviateNames(names, maxCount = 5) {
+  const shownNames = names.slice(0, maxCount).join(', ');
+  return names.length > maxCount ? `${shownNames} and ${formatNumber(names.length - maxCount)} more` : shownNames;
+}

@@ -6,8 +6,8 @@ import { useSelection } from '../components/selection.js';
 import { renderTable } from '../components/table.js';
 import { countBy } from '../model/collections.js';
 import { filterItems } from '../model/filter.js';
-import { isSplit, listKeywords, listRegionsWithoutStatus } from '../model/fleet.js';
-import { formatCount, formatNumber } from '../model/format.js';
+import { isSplit, isSplitUnknown, listKeywords, listRegionsWithoutStatus } from '../model/fleet.js';
+import { abbreviateNames, formatCount, formatNumber } from '../model/format.js';
 import { canChooseSurvivor } from '../model/plan.js';
 import { describeEmptyList } from '../model/polls.js';
 import { formatLink, useRouteParameter } from '../routes.js';
@@ -66,6 +66,7 @@ function SplitContent({ session, fleet, choices }) {
         ? 'Choose the region that keeps running. The other one stands down, and everything that it wrote is kept as a backup. Nothing changes until you review and apply.'
         : 'Choosing survivors needs an operator’s token.',
     ),
+    h(UnknownGroupsNotice, { names: fleet.groups.filter(isSplitUnknown).map((group) => group.name) }),
     h(SplitWarnings, { groups, unsubmittedCount: choices.countUnsubmitted(groups) }),
     h(
       'div',
@@ -120,6 +121,18 @@ function SplitContent({ session, fleet, choices }) {
       selection: session.isOperator ? selection : null,
       columns: listSplitColumns(regions, session.isOperator ? choices : null),
     }),
+  );
+}
+
+/** @param {{names: string[]}} props */
+function UnknownGroupsNotice({ names }) {
+  return (
+    names.length > 0 &&
+    h(
+      Notice,
+      { tone: 'warning', title: `This list leaves out ${formatCount(names.length, 'group')} that may be split too.` },
+      `A region did not answer for ${abbreviateNames(names)}.`,
+    )
   );
 }
 

@@ -59,6 +59,7 @@ public final class ApiSamples {
                 lagSeconds,
                 lagSeconds,
                 WriteRestriction.NONE,
+                null,
                 divergedBytes,
                 divergedBytes,
                 0,

@@ -51,6 +51,16 @@ final class GroupFinder {
             return status == null || condition.test(status.state());
         }
 
+        /** Returns whether the group holds custody without the flag, and the peer's record is on its way. */
+        boolean isSplitUnknown() {
+            return status != null
+                    && status.state() != CustodyState.STANDBY
+                    && !status.splitBrainRisk()
+                    && (status.peer() == null
+                            ? status.protection() == Protection.UNKNOWN
+                            : status.peer().isRecordAwaited());
+        }
+
         boolean reachesPeer() {
             return status != null && status.peer() != null && status.peer().reachable();
         }
@@ -197,8 +207,13 @@ final class GroupFinder {
         if (!ignoreMissing) {
             checkNamesFound(selection.names(), groups);
         }
-        List<FoundGroup> matches =
-                groups.stream().filter(group -> mayMatch(selection, group)).toList();
+        List<FoundGroup> matches = groups.stream()
+                .filter(group -> mayMatch(selection, group))
+                // A job reports a group without a status as failed, and does not change it.
+                .map(group -> selection.split() && query.equals(JOB_SELECTION) && group.isSplitUnknown()
+                        ? new FoundGroup(group.placement(), null)
+                        : group)
+                .toList();
         return ignoreMissing ? matches : requireMatches(matches, selection);
     }
 
@@ -254,6 +269,7 @@ final class GroupFinder {
 
     private static boolean mayMatch(GroupSelection selection, FoundGroup group) {
         GroupReply.Status status = group.status();
-        return status == null || selection.matchesGroup(status.splitBrainRisk(), status.labels());
+        return status == null
+                || selection.matchesGroup(status.splitBrainRisk() || group.isSplitUnknown(), status.labels());
     }
 }

@@ -146,6 +146,7 @@ final class GroupRoutes {
                 status.lagSeconds(),
                 status.ageSeconds(),
                 status.writeRestriction(),
+                status.rpoSuspension(),
                 status.divergedBytes(),
                 status.divergedDataBytes(),
                 status.remainingBytes(),

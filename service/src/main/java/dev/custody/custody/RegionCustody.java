@@ -68,6 +68,11 @@ public record RegionCustody(
         return splitBrainRisk && peer != null && !peer.custody().isStandby();
     }
 
+    /** Like {@link #isSplit}, but false if the peer has released and will follow by itself once it sees this region. */
+    public boolean needsResync(List<UUID> localSnapshotIds) {
+        return isSplit() && peer != null && !isHandover(peer.custody(), peer.snapshotIds(), current, localSnapshotIds);
+    }
+
     /** Returns whether {@code epoch} is one of this region's, and it has been active ever since. */
     public boolean isActiveSince(long epoch) {
         return current.isActive() && epoch >= activeSinceEpoch && heldEpochs.contains(epoch);

@@ -101,6 +101,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.scans(),
                 shard.ticker(),
                 shard.linkViews(),
+                shard.outages(),
                 shard.branchBudget(),
                 shard.reserveLocks());
         this.lag = new LagControl(context, mirror, shard.transfers());
@@ -140,9 +141,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         mirror.handleMessage(peerNode, message);
     }
 
-    void handleForwardedAnswer(String followerNode, GroupMessage.ForwardedAnswer forwarded) {
-        markBusy();
-        mirror.handleForwardedAnswer(followerNode, forwarded.peerNode(), forwarded.answer());
+    boolean holdsLease() {
+        return context.getLog().holdsLease();
     }
 
     void logWriteAges() {
@@ -315,7 +315,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     }
 
     private void sendDescription(Consumer<GroupReply> respond, Supplier<GroupReply> buildReply) {
-        mirror.runAfterFirstContact(() -> context.getLog().runUnderLease(() -> respond.accept(buildReply.get())));
+        mirror.runAfterPeerRecord(() -> context.getLog().runUnderLease(() -> respond.accept(buildReply.get())));
     }
 
     /** Called inside replication's apply, so it only notes the commit; the reaction runs as a task of its own. */
@@ -383,7 +383,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 && switch (mirror.computeProtection()) {
                     case PROTECTED -> mirror.measureAgeMillis() == 0 && mirror.isPeerReachable();
                     case PEER_UNREACHABLE -> !mirror.isLinkUp();
-                    case SPLIT, PAUSED, UNKNOWN, NO_COMMON_SNAPSHOT -> true;
+                    case UNKNOWN -> mirror.isPeerReachable();
+                    case SPLIT, PAUSED, NO_COMMON_SNAPSHOT -> true;
                     default -> false;
                 };
     }

@@ -5,6 +5,8 @@ import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.io.ReadQueue;
 import dev.custody.group.io.WriteBudget;
+import dev.custody.group.peer.OutageMonitor;
+import dev.custody.group.peer.PathMessage;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.NodeBranchLoad;
@@ -40,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs the groups of one shard on one node: their replicas, their primaries, and calls to primaries elsewhere. */
 public final class Shard {
     /** The sealed types that the codec of both networks must know. */
-    public static final List<Class<?>> MESSAGE_TYPES =
-            List.of(GroupMessage.class, MirrorMessage.class, LinkMessage.class, ReplicationMessage.class);
+    public static final List<Class<?>> MESSAGE_TYPES = List.of(
+            GroupMessage.class, MirrorMessage.class, LinkMessage.class, PathMessage.class, ReplicationMessage.class);
 
     private final ShardContext context;
     private final ShardServices services;
@@ -76,6 +78,7 @@ public final class Shard {
                 new BranchBudget(context.loop(), store, context.catalog(), branchLoad, reservations::getTotalBytes),
                 ticker,
                 new LinkViews(context.loop(), context.regionNetwork(), context.linkNetwork(), ticker),
+                new OutageMonitor(context, ticker, this::leadsGroup),
                 primaries);
 
         this.replicaManager = new ReplicaManager(
@@ -96,6 +99,8 @@ public final class Shard {
     public void start() {
         context.regionNetwork().registerHandler(GroupMessage.class, this::handleGroupMessage);
         context.linkNetwork().registerHandler(MirrorMessage.class, this::handleMirrorMessage);
+        context.regionNetwork().registerHandler(PathMessage.class, services.outages()::handleMessage);
+        context.linkNetwork().registerHandler(PathMessage.class, services.outages()::handleMessage);
         replicaManager.start();
         services.ticker().start();
         services.branchBudget().start();
@@ -139,8 +144,6 @@ public final class Shard {
             }
             case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) ->
                 deferReport(query, () -> deliverToPrimary(peerNode, query));
-            case GroupMessage.ForwardedAnswer forwarded ->
-                deferReport(forwarded.answer(), () -> deliverForwardedAnswer(sender.name(), forwarded));
             case GroupMessage.SpaceReservation request ->
                 selectReservations(request.isLock()).handleReservation(sender.name(), request);
             case GroupMessage.SpaceAnswer answer ->
@@ -188,9 +191,7 @@ public final class Shard {
             return;
         }
         Placement placement = context.catalog().findPlacement(message.groupId());
-        if (message instanceof MirrorMessage.CustodyAnswer answer) {
-            forwardToPrimary(placement, new GroupMessage.ForwardedAnswer(sender.name(), answer));
-        } else if (message instanceof CustodyQuery query) {
+        if (message instanceof CustodyQuery query) {
             forwardToPrimary(placement, new GroupMessage.ForwardedQuery(sender.name(), query));
             if (query.mayBelongToTakeover()) {
                 context.linkNetwork().send(sender.name(), new MirrorMessage.QueryReceipt(query.groupId()));
@@ -209,11 +210,9 @@ public final class Shard {
         }
     }
 
-    private void deliverForwardedAnswer(String followerNode, GroupMessage.ForwardedAnswer forwarded) {
-        GroupPrimary primary = services.primaries().get(forwarded.answer().groupId());
-        if (primary != null) {
-            primary.handleForwardedAnswer(followerNode, forwarded);
-        }
+    private boolean leadsGroup(UUID groupId) {
+        GroupPrimary primary = services.primaries().get(groupId);
+        return primary != null && primary.holdsLease();
     }
 
     private boolean deliverToPrimary(String peerNode, MirrorMessage message) {

@@ -3,6 +3,7 @@ package dev.custody.group;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.io.ReadQueue;
 import dev.custody.group.io.WriteBudget;
+import dev.custody.group.peer.OutageMonitor;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.PrimaryTicker;
@@ -35,4 +36,5 @@ record ShardServices(
         BranchBudget branchBudget,
         PrimaryTicker ticker,
         LinkViews linkViews,
+        OutageMonitor outages,
         Map<UUID, GroupPrimary> primaries) {}

@@ -27,7 +27,10 @@ public final class PeerChannel {
     private static final long ANSWER_TIMEOUT_MILLIS = 5_000;
 
     private record FreshQuery(
-            LongSupplier deadlineMillis, @Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {}
+            long startMillis,
+            LongSupplier deadlineMillis,
+            @Nullable UUID countedForkId,
+            Consumer<@Nullable PeerReport> callback) {}
 
     private final UUID groupId;
     private final String groupName;
@@ -47,9 +50,13 @@ public final class PeerChannel {
     private List<String> peerReplicaNodes = List.of();
     private long connectionGeneration;
     private boolean inContact;
+    private boolean isPathUp;
     private long lastContactMillis;
     private long lastReportMillis;
     private long lastSignOfDelayMillis = Long.MIN_VALUE;
+
+    /** When the path to the peer last went down. Null once a query from after that time has been answered. */
+    private @Nullable Long interruptionMillis;
 
     /** The routine query that awaits its answer, or 0. */
     private long pendingQueryId;
@@ -176,7 +183,7 @@ public final class PeerChannel {
         long startMillis = loop.getMonotonicMillis();
         freshQueries.put(
                 generateQueryId(),
-                new FreshQuery(() -> startMillis + timeout.get().toMillis(), countedForkId, callback));
+                new FreshQuery(startMillis, () -> startMillis + timeout.get().toMillis(), countedForkId, callback));
         sendCount = 0;
         sendPendingQueries();
     }
@@ -203,8 +210,17 @@ public final class PeerChannel {
         queryingNode = null;
         connectionGeneration = link.getConnectionGeneration(senderName);
         inContact = true;
+        interruptionMillis = null;
         lastContactMillis = loop.getMonotonicMillis();
         lastReportMillis = lastContactMillis;
+    }
+
+    /** An answer can wait in a socket for as long as a cut lasts, and the peer may have taken over meanwhile. */
+    public boolean provesContact(CustodyAnswer answer) {
+        FreshQuery query = freshQueries.get(answer.queryId());
+        return interruptionMillis == null
+                || answersPendingQuery(answer)
+                || (query != null && query.startMillis() >= interruptionMillis);
     }
 
     /** The peer answers under its lease, so an answer can be older than what preceded its query only by data loss. */
@@ -245,6 +261,7 @@ public final class PeerChannel {
 
     public void advanceTime(long nowMillis) {
         expireFreshQueries(nowMillis);
+        detectInterruption(nowMillis);
         if (inContact && peerNode != null) {
             boolean timedOut = pendingQueryId != 0 && nowMillis - pendingSinceMillis > ANSWER_TIMEOUT_MILLIS;
             inContact = !timedOut && link.isReachable(peerNode);
@@ -261,6 +278,19 @@ public final class PeerChannel {
             } else {
                 exchangeReports();
             }
+        }
+    }
+
+    /** Renews the routine query when the peer's primary or, without contact, its whole region falls silent. */
+    private void detectInterruption(long nowMillis) {
+        boolean wasPathUp = isPathUp;
+        isPathUp = (inContact && peerNode != null)
+                ? link.isReachable(peerNode)
+                : link.listNodes().stream().anyMatch(link::isReachable);
+        if (wasPathUp && !isPathUp) {
+            interruptionMillis = nowMillis;
+            inContact = false;
+            exchangeReports();
         }
     }
 

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalledNodes the receiver's replicas to which the sender's bulk messages are lost
  * @param maxFreeingDeltaBytes the further data that a standby without space stages for a delta that frees more than that
  * @param stateUsage that of the fullest shard among the sender's replicas; null while all have ample room
+ * @param isTakeoverPending whether the sender, a standby, has had no answer for half of its automatic takeover's period
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -50,7 +51,8 @@ public record PeerReport(
         @Wire(22) List<String> stalledNodes,
         @Wire(30) List<String> unguardedWriters,
         @Wire(31) long maxFreeingDeltaBytes,
-        @Wire(32) StateBudget.@Nullable Usage stateUsage) {
+        @Wire(32) StateBudget.@Nullable Usage stateUsage,
+        @Wire(40) boolean isTakeoverPending) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -76,6 +78,7 @@ public record PeerReport(
                 stalledNodes,
                 unguardedWriters,
                 maxFreeingDeltaBytes,
-                stateUsage);
+                stateUsage,
+                isTakeoverPending);
     }
 }

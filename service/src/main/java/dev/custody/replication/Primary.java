@@ -137,6 +137,11 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public boolean holdsLease() {
+        return !closed && followers.holdsAllLeases();
+    }
+
+    @Override
     public void confirmTerm(Runnable callback) {
         confirmationCallbacks.addCallback(requestConfirmationRound(), callback);
     }

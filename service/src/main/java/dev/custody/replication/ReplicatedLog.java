@@ -65,6 +65,9 @@ public interface ReplicatedLog {
      */
     void runUnderLease(Runnable callback);
 
+    /** Returns whether the in-sync replicas' leases show that this node is still the primary. */
+    boolean holdsLease();
+
     /** Like {@link #runUnderLease}, but confirms the term with the in-sync replicas instead of relying on clocks. */
     void confirmTerm(Runnable callback);
 

@@ -590,6 +590,10 @@ components:
     GroupSpec.RpoPolicy:
       type: string
       enum: [enforce, report, strict]
+    SuspensionReason:
+      description: Why a group's writes may pass its RPO. The suspension lasts until the group has caught up
+      type: string
+      enum: [cut, split, pause, seeding, reseed, peer_replaced, upgrade]
     WriteRestriction:
       description: Whether a group's writes are slowed (paced) or not acknowledged (held) in order to hold its RPO
       type: string
@@ -932,6 +936,9 @@ components:
           description: Null on a standby, and while it is unknown
           type: [number, 'null']
         write_restriction: {$ref: '#/components/schemas/WriteRestriction'}
+        rpo_suspension:
+          description: Null while the RPO is held, on a standby, for a drill, and under the policy report
+          oneOf: [{$ref: '#/components/schemas/SuspensionReason'}, {type: 'null'}]
         diverged_bytes: {type: integer, format: int64}
         diverged_data_bytes:
           description: The part of diverged_bytes that is not zeroed or trimmed, and so needs space and link time

@@ -115,6 +115,7 @@ final class FakeRegion implements Region, GroupClient {
                 0.0,
                 group.ageSeconds,
                 WriteRestriction.NONE,
+                null,
                 group.divergedBytes,
                 group.divergedBytes,
                 group.forkSnapshotId,

@@ -253,7 +253,8 @@ class GroupRoutesTest {
         api.createGroups("freed");
         FakeRegion.Group group = api.region.getGroup("freed");
         group.deleted = true;
-        group.peer = new GroupReply.PeerStatus(false, CustodyState.ACTIVE, 0, new UUID(0, 0), Protection.UNKNOWN);
+        group.peer =
+                new GroupReply.PeerStatus(false, CustodyState.ACTIVE, 0, new UUID(0, 0), Protection.UNKNOWN, false);
 
         assertThat(listChanges(api.applyGroups("?dry_run=true", formatGroup("freed", "north", "2GiB"))))
                 .containsExactly(Change.CREATED);
@@ -266,7 +267,8 @@ class GroupRoutesTest {
         FakeRegion.Group group = api.region.getGroup("recreated");
         group.state = CustodyState.STANDBY;
         group.deleted = true;
-        group.peer = new GroupReply.PeerStatus(true, peerState, 2, new UUID(0, 0), Protection.NO_COMMON_SNAPSHOT);
+        group.peer =
+                new GroupReply.PeerStatus(true, peerState, 2, new UUID(0, 0), Protection.NO_COMMON_SNAPSHOT, false);
 
         assertThat(api.get("/v1/groups", GroupList.class).groups())
                 .filteredOn(view -> view.name().equals("recreated"))

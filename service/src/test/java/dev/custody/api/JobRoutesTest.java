@@ -12,7 +12,7 @@ import dev.custody.api.model.JobView;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobEvent;
-import dev.custody.group.peer.PeerSilence;
+import dev.custody.group.peer.PeerContact;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
@@ -65,6 +65,16 @@ class JobRoutesTest {
         String request = "{'request_id': 'r1', 'action': 'resume_mirror', 'groups': {'names': ['a']}}";
 
         assertThat(api.post("/v1/jobs", request, JobView.class).needsPeerPart()).isTrue();
+    }
+
+    @Test
+    void reportsAGroupThatMayBeSplitAsFailed() {
+        api.region.getGroup("b").peer =
+                new GroupReply.PeerStatus(false, CustodyState.STANDBY, 1, new UUID(0, 0), Protection.UNKNOWN, true);
+
+        JobView job = api.post("/v1/jobs", RESYNC.formatted("{'split': true}"), JobView.class);
+
+        assertThat(job.results()).extracting(JobView.Result::outcome).containsExactly(Outcome.QUEUED, Outcome.FAILED);
     }
 
     @Test
@@ -153,7 +163,7 @@ class JobRoutesTest {
     @CsvSource({"true, 2, 2", "false, 2,", "true, 0,"})
     void recordsNewerEpochOfReachablePeerAtSubmission(boolean isReachable, long peerEpoch, Long expectedEpoch) {
         api.region.getGroup("a").peer = new GroupReply.PeerStatus(
-                isReachable, CustodyState.ACTIVE, peerEpoch, new UUID(1, 2), Protection.SPLIT);
+                isReachable, CustodyState.ACTIVE, peerEpoch, new UUID(1, 2), Protection.SPLIT, false);
 
         api.post("/v1/jobs", RESYNC.formatted("{'names': ['a']}"), JobView.class);
 
@@ -216,7 +226,7 @@ class JobRoutesTest {
 
     @Test
     void dryRunOutlastsAPrimarysWaitForThePeer() {
-        api.region.standDownDelay = Duration.ofMillis(PeerSilence.MAX_FAILOVER_MILLIS);
+        api.region.standDownDelay = Duration.ofMillis(PeerContact.MAX_FAILOVER_MILLIS);
 
         JobView job = api.post("/v1/jobs", RESYNC.formatted("{'all': true}, 'dry_run': true"), JobView.class);
 

@@ -136,8 +136,8 @@ class RegionRoutesTest {
     @ValueSource(booleans = {false, true})
     void replacesPeerOnlyIfItDoesNotAnswer(boolean isReachable) {
         api.createGroups("a");
-        api.region.getGroup("a").peer =
-                new GroupReply.PeerStatus(isReachable, CustodyState.STANDBY, 1, new UUID(0, 0), Protection.UNKNOWN);
+        api.region.getGroup("a").peer = new GroupReply.PeerStatus(
+                isReachable, CustodyState.STANDBY, 1, new UUID(0, 0), Protection.UNKNOWN, false);
         api.region.peerIdentity = new RegionIdentity("south", new UUID(0, 2), Map.of(), List.of());
 
         api.sendRequest(

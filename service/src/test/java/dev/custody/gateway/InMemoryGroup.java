@@ -262,6 +262,7 @@ public final class InMemoryGroup {
                 0.0,
                 0.0,
                 WriteRestriction.NONE,
+                null,
                 0,
                 0,
                 null,

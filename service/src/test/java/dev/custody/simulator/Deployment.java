@@ -104,11 +104,7 @@ final class Deployment {
                 leader.operator().submitJob(JobAction.TAKEOVER, false, leading);
             } else if (following.state() != CustodyState.STANDBY && following.splitBrainRisk()) {
                 standDown(getPeer(leader), following);
-            } else if (leading.protection() == Protection.PROTECTED
-                    && following.state() == CustodyState.STANDBY
-                    // A standby that has had no answer yet can still take over automatically.
-                    && following.peer() != null
-                    && following.peer().reachable()) {
+            } else if (leading.protection() == Protection.PROTECTED && following.state() == CustodyState.STANDBY) {
                 assertThat(leading.splitBrainRisk() || following.splitBrainRisk())
                         .as("flag of a protected group")
                         .isFalse();

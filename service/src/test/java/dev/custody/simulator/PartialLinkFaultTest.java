@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that leave a part of the link or of a region working. The group takes over automatically after 30 s. */
 final class PartialLinkFaultTest {
@@ -180,7 +179,6 @@ final class PartialLinkFaultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each new primary restarts the standby's timeout", withExceptions = AssertionError.class)
     void acknowledgesWritesWhilePrimariesChangeAndMostStandbyNodesRun() {
         checkWriteWhilePrimariesChange(List.of());
     }
@@ -424,7 +422,7 @@ final class PartialLinkFaultTest {
         pair.awaitWrite(write);
     }
 
-    private static boolean carriesAppendAck(Message message) {
+    static boolean carriesAppendAck(Message message) {
         return message instanceof ReplicationMessage.ReplicationBatch batch
                 && batch.messages().stream().anyMatch(ReplicationMessage.AppendAck.class::isInstance);
     }

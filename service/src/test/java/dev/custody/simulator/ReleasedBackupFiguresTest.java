@@ -141,7 +141,8 @@ final class ReleasedBackupFiguresTest {
                 List.of(),
                 List.of(),
                 0,
-                null);
+                null,
+                false);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

@@ -6,6 +6,7 @@ import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
+import dev.custody.model.SuspensionReason;
 import dev.custody.model.WriteRestriction;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ public record MergedGroup(
         @Nullable Double lagSeconds,
         @Nullable Double ageSeconds,
         WriteRestriction writeRestriction,
+        @Nullable SuspensionReason rpoSuspension,
         long remainingBytes,
         Map<String, @Nullable Side> regions) {
     /** The group in one region. */
@@ -81,6 +83,7 @@ public record MergedGroup(
                     null,
                     null,
                     WriteRestriction.NONE,
+                    null,
                     0,
                     sides);
         }
@@ -93,6 +96,11 @@ public record MergedGroup(
                     Collections.max(senders.stream()
                             .map(GroupView.Status::writeRestriction)
                             .toList()),
+                    senders.reversed().stream()
+                            .map(GroupView.Status::rpoSuspension)
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElse(null),
                     0,
                     sides);
         }
@@ -104,6 +112,7 @@ public record MergedGroup(
                 sender.lagSeconds(),
                 sender.ageSeconds(),
                 sender.writeRestriction(),
+                sender.rpoSuspension(),
                 sender.remainingBytes(),
                 sides);
     }

@@ -61,7 +61,10 @@ final class GroupTable {
                 + (group.writeRestriction() != WriteRestriction.PACED
                                 && group.writeRestriction() != WriteRestriction.HELD
                         ? ""
-                        : ", writes " + formatEnum(group.writeRestriction()));
+                        : ", writes " + formatEnum(group.writeRestriction()))
+                + (group.rpoSuspension() == null
+                        ? ""
+                        : ", RPO suspended (%s)".formatted(formatEnum(group.rpoSuspension())));
     }
 
     static String formatCustody(MergedGroup.@Nullable Side side) {

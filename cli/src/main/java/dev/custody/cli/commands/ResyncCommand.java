@@ -10,11 +10,7 @@ import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
-import dev.custody.cli.client.MergedGroup;
-import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
-import dev.custody.model.NameLists;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +39,8 @@ final class ResyncCommand extends JobSubmitCommand {
     @Mixin
     ResyncOptions resyncOptions;
 
+    private @Nullable OmittedSplits omittedSplits;
+
     @Override
     int runCommand(ClusterClient cluster) {
         if (losingRegion == null) {
@@ -52,12 +50,13 @@ final class ResyncCommand extends JobSubmitCommand {
         ApiClient region = cluster.getRegion(losingRegion);
         JobRunner.Order order =
                 createOrder(reseed ? JobAction.RESEED : JobAction.RESYNC, false).withPriority(resyncOptions.priority);
-        return runJob(
+        int exitCode = runJob(
                 region,
-                changeOptions.needsPreview(output)
+                changeOptions.needsPreview(output) || order.groups().split()
                         ? previewAndConfirm(cluster, losingRegion, order)
                         : addSurvivorEpochs(cluster, losingRegion, order),
                 resyncOptions.createFollowUp(cluster, output));
+        return omittedSplits == null ? exitCode : omittedSplits.adjustExitCode(exitCode);
     }
 
     /** Skips the preview, which asks both regions, unless it may have to name a deleted survivor. */
@@ -120,27 +119,10 @@ final class ResyncCommand extends JobSubmitCommand {
         ClusterClient.GroupListing listing = cluster.queryGroups(selection);
         reportFailures(listing.source());
         if (selection.split()) {
-            reportUnknownSplits(
+            omittedSplits = OmittedSplits.findGroups(
                     listing.groups(), regionName, cluster.getPeerOf(regionName).getRegionName());
+            omittedSplits.printWarnings(output);
         }
         return ResyncPreview.createPreview(cluster, regionName, selection, listing.groups());
-    }
-
-    private void reportUnknownSplits(List<MergedGroup> flaggedGroups, String regionName, String peerName) {
-        List<String> groupNames = flaggedGroups.stream()
-                .filter(group -> {
-                    MergedGroup.Side side = group.regions().get(regionName);
-                    return side != null
-                            && side.state() != CustodyState.STANDBY
-                            && !side.splitBrainRisk()
-                            && group.regions().get(peerName) != null;
-                })
-                .map(MergedGroup::name)
-                .toList();
-        if (!groupNames.isEmpty()) {
-            output.printWarning(
-                    "--split leaves out %s: %s has flagged the split, but %s has not learnt of it across the link. Repeat the command once the link is up"
-                            .formatted(NameLists.abbreviateNames(groupNames), peerName, regionName));
-        }
     }
 }

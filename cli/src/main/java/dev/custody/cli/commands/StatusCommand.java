@@ -29,6 +29,7 @@ final class StatusCommand extends ClusterCommand {
             List<ServerProblem> serversNotRunning,
             List<String> heldGroups,
             List<String> pacedGroups,
+            Map<String, List<String>> suspendedGroups,
             List<SplitSummary> splitSides,
             Map<String, Long> storedBytes) {}
 
@@ -55,6 +56,7 @@ final class StatusCommand extends ClusterCommand {
                         serverProblems,
                         WriteRestrictionReport.listNames(groups, WriteRestriction.HELD),
                         WriteRestrictionReport.listNames(groups, WriteRestriction.PACED),
+                        WriteRestrictionReport.mapSuspendedNames(groups),
                         splitSides,
                         storedBytes),
                 () -> "%s%n%s%n%s"
@@ -64,6 +66,7 @@ final class StatusCommand extends ClusterCommand {
                                         + splitSides.stream()
                                                 .map(SplitSummary::formatLine)
                                                 .collect(Collectors.joining())
+                                        + WriteRestrictionReport.formatSuspensions(groups)
                                         + WriteRestrictionReport.formatLines(groups)
                                         + ServerProblem.formatProblems(serverProblems),
                                 suggestNextStep(statuses, groups)));

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PlanCommandsTest {
     @AutoClose
@@ -243,12 +244,14 @@ final class PlanCommandsTest {
         assertThat(plan.required("unwritten_survivor_groups")).hasSize(expectedWarningCount);
     }
 
-    @Test
-    void explainsASplitThatTheLosingRegionHasNotLearntOf() {
+    @ParameterizedTest
+    @ValueSource(strings = {"--yes", "--yes --json"})
+    void explainsASplitThatTheLosingRegionHasNotLearntOf(String options) {
         cluster.setGroups(
                 List.of(createView("a", ACTIVE, 1, Protection.PEER_UNREACHABLE, 1.0)), List.of(createSplit("a", 2)));
 
-        assertThat(cluster.runCommand("resync --split --stand-down north --yes").stderr())
+        assertThat(cluster.runCommand("resync --split --stand-down north " + options)
+                        .stderr())
                 .contains("--split leaves out a: south has flagged the split, but north has not learnt of it");
     }
 

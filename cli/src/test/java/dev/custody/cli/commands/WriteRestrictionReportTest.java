@@ -33,6 +33,18 @@ final class WriteRestrictionReportTest {
         }
     }
 
+    @Test
+    void namesTheReasonOfASuspension(@TempDir Path directory) throws IOException {
+        try (FakeCluster cluster = new FakeCluster(directory)) {
+            cluster.setGroups(
+                    List.of(replaceStatusField(createGroup("a", "none"), "rpo_suspension", "cut")), List.of());
+
+            assertThat(cluster.runCommand("group list").stdout()).contains("catching_up, RPO suspended (cut)");
+            assertThat(cluster.runCommand("group list --json").parseJson().findValuesAsText("rpo_suspension"))
+                    .containsExactly("cut");
+        }
+    }
+
     private static GroupView createGroup(String name, String restriction) {
         GroupView view = createView(name, CustodyState.ACTIVE, 1, Protection.CATCHING_UP, 58.0);
         return replaceStatusField(view, "write_restriction", restriction);

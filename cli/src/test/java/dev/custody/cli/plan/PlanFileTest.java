@@ -174,6 +174,7 @@ final class PlanFileTest {
                 null,
                 null,
                 WriteRestriction.NONE,
+                null,
                 divergedBytes,
                 divergedBytes,
                 0,

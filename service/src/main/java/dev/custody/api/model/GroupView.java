@@ -5,6 +5,7 @@ import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
+import dev.custody.model.SuspensionReason;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ public record GroupView(
             @Nullable Double lagSeconds,
             @Nullable Double ageSeconds,
             WriteRestriction writeRestriction,
+            @Nullable SuspensionReason rpoSuspension,
             long divergedBytes,
             long divergedDataBytes,
             long remainingBytes,

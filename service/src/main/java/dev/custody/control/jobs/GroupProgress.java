@@ -21,7 +21,7 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
                         group.backupId() != null
                                 ? "backup %s was not among the confirmed backups, or its group's labels are only estimated, so it was not changed; select it by its ID, with a new request ID"
                                         .formatted(group.backupId())
-                                : "the group's primary did not answer at submission, so nothing was changed; check `custody group show %s`, then submit it with a new request ID"
+                                : "the group's primary did not answer at submission, or did not know yet whether the group is split, so nothing was changed; check `custody group show %s`, then submit it with a new request ID"
                                         .formatted(group.name()),
                         0,
                         null,

@@ -15,6 +15,7 @@ import dev.custody.mirror.PeerReport;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Protection;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +80,7 @@ public final class AutomaticTakeover {
         if (answer == null) {
             return state.isTakeoverArmed();
         }
-        if (answer.protection() == Protection.PEER_UNREACHABLE) {
+        if (answer.protection() == Protection.PEER_UNREACHABLE || answer.protection() == Protection.UNKNOWN) {
             // The peer's primary has had no answer yet, as after any failover there.
             long rpoMillis = requireNonNull(state.getChain().getLayout()).spec().rpoMillis();
             return state.isTakeoverArmed() && answer.ageMillis() <= rpoMillis;
@@ -88,11 +89,10 @@ public final class AutomaticTakeover {
     }
 
     private boolean hasSilenceLasted(long nowMillis, long periodMillis) {
-        long silentMillis = mirror.measureSilenceMillis(nowMillis);
         int takeoverCount =
                 context.getProposed().getTakeoverDamping().remainingMillis().size();
-        return silentMillis >= periodMillis
-                && silentMillis >= periodMillis << Math.min(MAX_DOUBLING_COUNT, takeoverCount);
+        return mirror.hasSilenceLasted(nowMillis, periodMillis)
+                && mirror.hasSilenceLasted(nowMillis, periodMillis << Math.min(MAX_DOUBLING_COUNT, takeoverCount));
     }
 
     /** No wall clock counts, so time without a primary and the part that a primary has not logged only lengthen the window. */
@@ -105,6 +105,11 @@ public final class AutomaticTakeover {
             updated = custody.peer() == null
                     ? updated
                     : countIfAutomatic(updated, custody.peer().custody());
+        }
+        Layout layout = state.getChain().getLayout();
+        if (layout != null && layout.getDeletionEpoch() >= updated.lastEpoch()) {
+            // Those takeovers belong to a former group of this name.
+            updated = new TakeoverDamping(updated.lastEpoch(), List.of());
         }
         if (updated.lastEpoch() != logged.lastEpoch()
                 || updated.remainingMillis().size() != logged.remainingMillis().size()

@@ -67,6 +67,6 @@ public final class FailoverTarget {
                 requireNonNull(release.failoverOperator()),
                 context.getLoop().getWallClockMillis(),
                 CommandResults.createDone("active at epoch " + epoch + RequestTable.PEER_FAILOVER_SUFFIX, epoch));
-        context.propose(new GroupCommand.TakeOver(entry, context.generateId(), null, mirror.isPeerReachable()));
+        context.propose(new GroupCommand.TakeOver(entry, context.generateId(), null, true));
     }
 }

@@ -3,7 +3,7 @@ package dev.custody.group.command;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
-import dev.custody.group.peer.PeerSilence;
+import dev.custody.group.peer.PeerContact;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
@@ -139,7 +139,7 @@ final class ReleaseCompletion {
                 ? nowMillis
                 : Math.max(blockedSinceMillis, mirror.computeResumeMillis(nowMillis));
         long timeoutMillis = !mirror.isPeerReachable() && mirror.isLinkUp()
-                ? PeerSilence.MAX_FAILOVER_MILLIS
+                ? PeerContact.MAX_FAILOVER_MILLIS
                 : GroupMirror.PEER_CHECK_TIMEOUT.toMillis();
         return nowMillis - blockedSinceMillis >= timeoutMillis;
     }

@@ -75,12 +75,9 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         long epoch = getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
         StoredBackup backup = context.getProposed().findRecoveryBackup();
         String backupId = backup == null ? null : backup.label().id();
-        boolean keepsEnforcement = getCustody().current().isStandby()
-                ? getSource() == RecoverySource.FINAL_SNAPSHOT && mirror.isPeerReachable()
-                : context.getProposed().isEnforcing();
         run.finish(
                 describeResult(epoch),
-                entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId, keepsEnforcement));
+                entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId, mirror.isPeerReachable()));
     }
 
     private RecoverySource getSource() {

@@ -25,12 +25,13 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.link.DeltaBacklog;
+import dev.custody.model.Names;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.transport.Network;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +44,12 @@ public final class GroupMirror {
     /** Above the longest round trip, and the time in which {@link Network#isHeardRecently} notices a failure. */
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(2_500);
 
-    private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(PeerSilence.MAX_FAILOVER_MILLIS);
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(PeerContact.MAX_FAILOVER_MILLIS);
 
     /** Covers a resent query, and is shorter than the API's timeout for a status. */
-    private static final long MAX_FIRST_CONTACT_MILLIS = 1_500;
+    private static final long MAX_STATUS_DELAY_MILLIS = 1_500;
+
+    private record DelayedStatus(long deadlineMillis, Runnable task) {}
 
     private final PrimaryContext context;
     private final PrimaryTicker ticker;
@@ -58,13 +61,13 @@ public final class GroupMirror {
     private final DeltaReceiver receiver;
     private final CopyQueue copyQueue;
     private final BranchLifecycle branch;
-    private final PeerSilence silence;
+    private final PeerContact contact;
     private final LinkHandover linkHandover;
     private final ForkCheck forkCheck;
-    private final ProtectionRules rules;
     private final StandbyCompleteness completeness;
     private final long startMillis;
-    private final List<Runnable> firstContactTasks = new ArrayList<>();
+    private final boolean isDrill;
+    private final Queue<DelayedStatus> delayedStatuses = new ArrayDeque<>();
     private @Nullable PeerReport peerReport;
 
     /** The last report that came in an answer. A primary without a quorum sends reports only in queries. */
@@ -85,6 +88,7 @@ public final class GroupMirror {
             ScanQueue scans,
             PrimaryTicker ticker,
             LinkViews linkViews,
+            OutageMonitor outages,
             BranchBudget budget,
             SpaceReservations reserveLocks) {
         this.context = context;
@@ -105,10 +109,10 @@ public final class GroupMirror {
         this.copyQueue = new CopyQueue(context, channel, transfers, budget);
         this.branch = new BranchLifecycle(context, channel, budget);
         this.startMillis = context.getLoop().getMonotonicMillis();
-        this.silence = new PeerSilence(startMillis);
-        this.linkHandover = new LinkHandover(context, channel, link, linkViews);
+        this.isDrill = Names.isDrillName(context.getGroupName());
+        this.contact = new PeerContact(context, channel, outages);
+        this.linkHandover = new LinkHandover(context, channel, contact, link, linkViews);
         this.forkCheck = new ForkCheck(context, channel);
-        this.rules = new ProtectionRules(context, this);
         this.completeness = new StandbyCompleteness(context);
     }
 
@@ -126,24 +130,13 @@ public final class GroupMirror {
                 }
                 responder.answerQuery(peerNode, query);
             }
-            case CustodyAnswer answer -> {
-                linkHandover.recordDirectAnswer();
-                handleAnswer(peerNode, answer);
-            }
+            case CustodyAnswer answer -> handleAnswer(peerNode, answer);
             case MirrorMessage.QueryReceipt _ -> channel.recordQueryReceipt();
             case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
             case ChunkFeedback feedback -> {
                 sender.handleFeedback(feedback);
                 copyQueue.handleFeedback(feedback);
             }
-        }
-    }
-
-    /** Only the first copy of a routine query's answer counts, so a direct answer outruns the forwarded ones. */
-    public void handleForwardedAnswer(String followerNode, String peerNode, CustodyAnswer answer) {
-        if (channel.answersPendingQuery(answer)) {
-            handleAnswer(peerNode, answer);
-            linkHandover.recordForwardedAnswer(followerNode);
         }
     }
 
@@ -198,26 +191,34 @@ public final class GroupMirror {
         newestWriteMillis = context.getLoop().getMonotonicMillis();
     }
 
-    public long measureSilenceMillis(long nowMillis) {
-        return silence.measureMillis(nowMillis);
+    PeerContact getContact() {
+        return contact;
     }
 
-    /** Delays {@code task} while a new primary's first query is under way, so that a failover does not look like a cut. */
-    public void runAfterFirstContact(Runnable task) {
-        if (isAwaitingFirstContact(MAX_FIRST_CONTACT_MILLIS)) {
-            firstContactTasks.add(task);
+    /** Returns for how long this primary has run without contact. */
+    public long measureSilenceMillis(long nowMillis) {
+        return isPeerReachable()
+                ? 0
+                : Math.min(contact.measureSilenceMillis(nowMillis), nowMillis - ticker.computeResumeMillis(nowMillis));
+    }
+
+    /** Returns whether neither this primary nor any in-sync replica has reached the peer for {@code durationMillis}. */
+    public boolean hasSilenceLasted(long nowMillis, long durationMillis) {
+        return measureSilenceMillis(nowMillis) >= durationMillis && contact.isSilenceConfirmed(durationMillis);
+    }
+
+    /** Delays {@code task} briefly while the peer's record is on its way, so that a status is rarely {@code unknown}. */
+    public void runAfterPeerRecord(Runnable task) {
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        if (isPeerRecordExpected(nowMillis)) {
+            delayedStatuses.add(new DelayedStatus(nowMillis + MAX_STATUS_DELAY_MILLIS, task));
         } else {
             task.run();
         }
     }
 
     public void advance(long nowMillis) {
-        long resumeMillis = ticker.computeResumeMillis(nowMillis);
-        silence.advance(nowMillis, resumeMillis, isPeerReachable(), isPeerReachable() || isLinkUp());
         completeness.advance(isPeerReachable());
-        while (!firstContactTasks.isEmpty() && !isAwaitingFirstContact(MAX_FIRST_CONTACT_MILLIS)) {
-            firstContactTasks.removeFirst().run();
-        }
         receiver.advance(nowMillis);
         LocalReport.Announcement current = localReport.buildAnnouncement();
         if (!current.equals(announcement)) {
@@ -225,6 +226,11 @@ public final class GroupMirror {
             channel.exchangeReports();
         }
         channel.advanceTime(nowMillis);
+        contact.advance(nowMillis);
+        while (!delayedStatuses.isEmpty()
+                && (nowMillis >= delayedStatuses.element().deadlineMillis() || !isPeerRecordExpected(nowMillis))) {
+            delayedStatuses.remove().task().run();
+        }
         linkHandover.advance(nowMillis);
         forkCheck.advance();
         if (!hasLoggedWriteAges) {
@@ -247,6 +253,7 @@ public final class GroupMirror {
     }
 
     public void stop() {
+        contact.endPoll();
         sender.closeTransfer();
         copyQueue.closeTransfer();
         receiver.stop();
@@ -331,48 +338,61 @@ public final class GroupMirror {
         return toSecondsIfKnown(measureAgeMillis());
     }
 
-    /** Like {@link #computeProtection}, but a new primary does not call its peer unreachable before it could have answered. */
-    public Protection describeProtection() {
-        Protection protection = computeProtection();
-        return protection == Protection.PEER_UNREACHABLE
-                        && isAwaitingFirstContact(PEER_CHECK_TIMEOUT.toMillis())
-                        && isLinkUp()
-                ? Protection.UNKNOWN
-                : protection;
-    }
-
     /** A mirror that is blocked stays within its objective for a while, but could not deliver a final snapshot. */
     public Protection computeDeliveryState() {
         if (sender.isBlockedByDamage()) {
             return Protection.SOURCE_DAMAGED;
         }
-        Protection protection = computeMirrorState();
+        PeerContact.State silentState = isLinkUp() ? PeerContact.State.SILENT : PeerContact.State.NO_LINK;
+        Protection protection = assessCondition(
+                        isPeerReachable() ? contact.classifyContact() : silentState, false, false)
+                .protection();
         return protection == Protection.PROTECTED && !canSendDeltas() ? Protection.STANDBY_FULL : protection;
     }
 
-    /** Under the enforce policy, protection is claimed only once enforcement is committed and so survives a failover. */
     public Protection computeProtection() {
-        GroupState state = context.getCommitted();
-        Protection protection = rules.computeMirrorState(isPeerReachable() || isPeerFailingOver(), peerReport);
-        if (protection == Protection.PROTECTED
-                && !state.isEnforcing()
-                && LagControl.findEnforcedSpec(state) != null
-                && canSendDeltas()) {
-            protection = Protection.CATCHING_UP;
+        return assessProtection(false).protection();
+    }
+
+    /** A standby that is about to take over by itself does not count as answering. */
+    ProtectionRules.Assessment assessProtection(boolean isPacing) {
+        PeerContact.State contactState = contact.classifyContact();
+        if (contactState != PeerContact.State.RECORD_UNCOMMITTED
+                && peerReport != null
+                && peerReport.isTakeoverPending()) {
+            contactState = PeerContact.State.SILENT;
         }
-        return protection != Protection.PROTECTED && sender.isBlockedByDamage()
-                ? Protection.SOURCE_DAMAGED
-                : protection;
+        boolean isSuspended = context.getCommitted().getSuspension().findReason() != null
+                || context.getProposed().getSuspension().findReason() != null;
+        return assessCondition(contactState, isSuspended, isPacing);
     }
 
-    /** Judges protection from the two regions' records and the age alone. */
-    Protection computeMirrorState() {
-        return rules.computeMirrorState(isPeerReachable(), peerReport);
+    private ProtectionRules.Assessment assessCondition(
+            PeerContact.State contactState, boolean isSuspended, boolean isPacing) {
+        GroupState state = context.getCommitted();
+        return ProtectionRules.assessCondition(new ProtectionRules.Condition(
+                MirrorPhase.classifyState(state, isDrill),
+                contactState,
+                isBounded(),
+                isSuspended,
+                measureStandbyAgeMillis(),
+                state.getRpoMillis(),
+                isStandbyFull(),
+                sender.isBlockedByDamage(),
+                isPacing));
     }
 
-    /** Returns what {@link #computeMirrorState} would if the standby had space. */
-    Protection computeStateIgnoringSpace() {
-        return rules.computeMirrorState(isPeerReachable(), null);
+    /** A drill inherits its policy, and has no standby. */
+    boolean isDrill() {
+        return isDrill;
+    }
+
+    boolean isBounded() {
+        return !isDrill && context.getCommitted().holdsObjective();
+    }
+
+    boolean isStandbyFull() {
+        return peerReport != null && !peerReport.hasSpace();
     }
 
     /** {@code divergedBytes} is the data written here since the fork. */
@@ -387,9 +407,15 @@ public final class GroupMirror {
             return null;
         }
         CustodyRecord custody = peer.custody();
-        Protection protection = peerReport != null && isPeerReachable() ? peerReport.protection() : Protection.UNKNOWN;
+        PeerContact.State contactState = contact.classifyContact();
+        boolean isAnswering = contactState == PeerContact.State.ANSWERING;
+        boolean isRecordAwaited = switch (contactState) {
+            case RECORD_UNCOMMITTED, CONNECTING, SILENT -> true;
+            case ANSWERING, FAILING_OVER, NO_LINK -> false;
+        };
+        Protection protection = peerReport != null && isAnswering ? peerReport.protection() : Protection.UNKNOWN;
         return new GroupReply.PeerStatus(
-                isPeerReachable(), custody.state(), custody.epoch(), custody.takeoverId(), protection);
+                isAnswering, custody.state(), custody.epoch(), custody.takeoverId(), protection, isRecordAwaited);
     }
 
     /**
@@ -416,6 +442,11 @@ public final class GroupMirror {
         return isAgeKnown() ? measureAgeMillis() : PeerReport.UNKNOWN_AGE_MILLIS;
     }
 
+    /** Like {@link #measureMaxAgeMillis}, which counts from a snapshot that a replaced or reseeded standby lacks. */
+    long measureStandbyAgeMillis() {
+        return context.getCommitted().hasStandbyLostSnapshot() ? PeerReport.UNKNOWN_AGE_MILLIS : measureMaxAgeMillis();
+    }
+
     /** The estimate suits pacing and scheduling. A promise needs {@link #measureMaxAgeMillis}. */
     public long measureAgeMillis() {
         return writeTimes.measureFromOldestWrite(context.getLoop().getMonotonicMillis());
@@ -429,18 +460,14 @@ public final class GroupMirror {
         }
     }
 
-    private boolean isAwaitingFirstContact(long timeoutMillis) {
-        return answeredReport == null
-                && context.getCommitted().getCustody().peer() != null
-                && context.getLoop().getMonotonicMillis() - startMillis < timeoutMillis
-                && mayLinkBeUp();
-    }
-
-    /** The standby's replicas keep its snapshot while it changes its primary, so a protected group stays protected. */
-    private boolean isPeerFailingOver() {
-        return silence.mayBePeerFailover(context.getLoop().getMonotonicMillis())
-                && isLinkUp()
-                && rules.staysProtectedWithoutContact(peerReport);
+    private boolean isPeerRecordExpected(long nowMillis) {
+        boolean hasPeer = context.getCommitted().getCustody().peer() != null;
+        return switch (contact.classifyContact()) {
+            case RECORD_UNCOMMITTED -> true;
+            case CONNECTING, SILENT -> hasPeer && contact.measureLinkMillis(nowMillis) < MAX_STATUS_DELAY_MILLIS;
+            case NO_LINK -> hasPeer && nowMillis - startMillis < MAX_STATUS_DELAY_MILLIS && mayLinkBeUp();
+            case ANSWERING, FAILING_OVER -> false;
+        };
     }
 
     /** Returns the highest position in the peer's log that a report has shown. */
@@ -471,8 +498,10 @@ public final class GroupMirror {
         if (!isCurrent) {
             channel.verifyContact();
         } else {
-            answeredReport = report;
-            channel.recordContact(peerNode, report.replicaNodes());
+            if (channel.provesContact(answer)) {
+                answeredReport = report;
+                channel.recordContact(peerNode, report.replicaNodes());
+            }
             observeReport(report, isRolledBack);
         }
         channel.measureQueryAgeMillis(answer).ifPresent(ageMillis -> {

@@ -5,14 +5,13 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.transport.Network;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 
 /** Only a primary uses the link, so this moves the role to a follower that reaches the peer while this node does not. */
 public final class LinkHandover {
-    /** One answer can arrive through a follower because of a lost message. */
-    private static final int MIN_FORWARDED_ANSWER_COUNT = 3;
+    /** The replicas probe at different times, so one of them is always the first to reach a new primary of the peer. */
+    private static final long MIN_REACHABLE_MILLIS = 1_500;
 
     private static final long HANDOVER_TIMEOUT_MILLIS = 6_000;
 
@@ -20,19 +19,18 @@ public final class LinkHandover {
 
     private final PrimaryContext context;
     private final PeerChannel channel;
+    private final PeerContact contact;
     private final Network link;
     private final LinkViews views;
     private final Queue<WaitingTask> waitingTasks = new ArrayDeque<>();
 
-    /** The followers through which the peer's answers have arrived since its last direct one. */
-    private final List<String> forwardingNodes = new ArrayList<>();
-
     /** The replicas of this region to which the peer's primary loses its data, by its last report. */
     private List<String> stalledNodes = List.of();
 
-    LinkHandover(PrimaryContext context, PeerChannel channel, Network link, LinkViews views) {
+    LinkHandover(PrimaryContext context, PeerChannel channel, PeerContact contact, Network link, LinkViews views) {
         this.context = context;
         this.channel = channel;
+        this.contact = contact;
         this.link = link;
         this.views = views;
     }
@@ -66,17 +64,6 @@ public final class LinkHandover {
         stalledNodes = nodeNames;
     }
 
-    void recordDirectAnswer() {
-        forwardingNodes.clear();
-    }
-
-    void recordForwardedAnswer(String followerNode) {
-        if (forwardingNodes.size() < MIN_FORWARDED_ANSWER_COUNT) {
-            forwardingNodes.add(followerNode);
-            channel.verifyContact();
-        }
-    }
-
     void advance(long nowMillis) {
         context.getLog().requestHandover(listSuccessors());
         while (!waitingTasks.isEmpty()
@@ -101,9 +88,24 @@ public final class LinkHandover {
         return List.of();
     }
 
+    /** Heartbeats have their own connections, so they can pass on a path that loses all other messages. */
+    private List<String> listSuccessorsForLostMessages() {
+        OutagePoll poll = contact.findPoll();
+        if (poll == null
+                || !poll.isObservedBy(link.getLocalNode().name(), own -> own.silentMillis() >= MIN_REACHABLE_MILLIS)) {
+            return List.of();
+        }
+        return context.getLog().listSuccessorNodes().stream()
+                .filter(follower ->
+                        poll.isObservedBy(follower, other -> other.reachableMillis() >= MIN_REACHABLE_MILLIS)
+                                && views.reachesPeerNode(follower, _ -> true))
+                .toList();
+    }
+
     private List<String> listSuccessors() {
-        if (forwardingNodes.size() == MIN_FORWARDED_ANSWER_COUNT) {
-            return List.copyOf(forwardingNodes);
+        List<String> connectedFollowers = listSuccessorsForLostMessages();
+        if (!connectedFollowers.isEmpty()) {
+            return connectedFollowers;
         }
         String peerNode = channel.findLastPeerNode();
         if (peerNode != null ? link.isReachable(peerNode) : context.isLinkUp()) {

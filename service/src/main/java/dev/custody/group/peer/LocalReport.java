@@ -12,6 +12,7 @@ import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.CopyOffer;
 import dev.custody.mirror.CopyProgress;
+import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
@@ -33,6 +34,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
             CustodyRecord custody,
             long epochFloor,
             boolean isProtected,
+            boolean isTakeoverPending,
             boolean hasSpace,
             boolean acceptsFreeingDelta,
             boolean hasFollower,
@@ -54,6 +56,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 state.getCustody().current(),
                 state.getCustody().epochFloor(),
                 mirror.computeProtection() == Protection.PROTECTED,
+                isTakeoverPending(),
                 mirror.getReceiver().hasSpace(),
                 mirror.getReceiver().computeMaxFreeingDeltaBytes() > 0,
                 !context.getLog().listSuccessorNodes().isEmpty(),
@@ -107,13 +110,23 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         mirror.getCopyQueue().hasPendingDryRun(),
                         mirror.getCopyQueue().findRequestedCapacity(mirror.findPeerReport())),
                 context.getLog().listEntryNodes(),
-                mirror.getSender().describeBacklog(LagControl.computeMaxStartAgeMillis(state)),
+                mirror.getSender().describeBacklog(SuspensionControl.computeMaxEndAgeMillis(state)),
                 mirror.getChannel().listStalledReplicas(),
                 state.getCustody().current().isStandby()
                         ? Stream.ofNullable(state.describeUnguardedWriters()).toList()
                         : List.of(),
                 receiver.computeMaxFreeingDeltaBytes(),
-                new StateLimits(context).findHighUsage());
+                new StateLimits(context).findHighUsage(),
+                isTakeoverPending());
+    }
+
+    private boolean isTakeoverPending() {
+        GroupState state = context.getCommitted();
+        Layout layout = state.getChain().getLayout();
+        Long periodMillis = layout == null ? null : layout.spec().autoTakeoverMillis();
+        return state.isTakeoverArmed()
+                && periodMillis != null
+                && mirror.measureSilenceMillis(context.getLoop().getMonotonicMillis()) >= periodMillis / 2;
     }
 
     private long countStagedBytes(GroupState state, Staging staging) {

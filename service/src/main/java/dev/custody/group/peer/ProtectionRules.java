@@ -1,83 +1,95 @@
 package dev.custody.group.peer;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.custody.custody.PeerRecord;
-import dev.custody.custody.RegionCustody;
-import dev.custody.group.primary.PrimaryContext;
-import dev.custody.group.state.GroupState;
-import dev.custody.mirror.Layout;
-import dev.custody.mirror.PeerReport;
-import dev.custody.mirror.Snapshot;
-import dev.custody.mirror.SnapshotChain;
-import dev.custody.model.Names;
 import dev.custody.model.Protection;
-import org.jspecify.annotations.Nullable;
+import dev.custody.model.WriteRestriction;
 
-/** Judges a group's protection from the two regions' records and the age of its unmirrored writes. */
-record ProtectionRules(PrimaryContext context, GroupMirror mirror) {
-    Protection computeMirrorState(boolean isPeerAvailable, @Nullable PeerReport peerReport) {
-        RegionCustody custody = context.getCommitted().getCustody();
-        SnapshotChain chain = context.getCommitted().getChain();
-        PeerRecord peer = custody.peer();
-        Snapshot acknowledged = chain.getOldest().snapshot();
-        Layout layout = chain.getLayout();
-        if (custody.demotion() != null) {
-            return Protection.RESYNCING;
-        }
-        if (custody.isSplit()) {
-            return Protection.SPLIT;
-        }
-        if (context.getCommitted().isMirrorSuspended()) {
-            return context.getCommitted().getOrigin() == null || Names.isDrillName(context.getGroupName())
-                    ? Protection.PAUSED
-                    : Protection.SEEDING;
-        }
-        if (peer == null || !isPeerAvailable) {
-            return peer == null && mirror.isLinkUp() ? Protection.SEEDING : Protection.PEER_UNREACHABLE;
-        }
-        if (!custody.current().isStandby()
-                && peer.custody().isStandby()
-                && context.getCommitted().findDeltaBase() == null) {
-            return Protection.NO_COMMON_SNAPSHOT;
-        }
-        boolean isPeerFull = peerReport != null && !peerReport.hasSpace();
-        if (custody.atFork() || peer.atFork()) {
-            return peer.atFork() && isPeerFull ? Protection.STANDBY_FULL : Protection.RESYNCING;
-        }
-        if (custody.current().isStandby() || layout == null) {
-            return Protection.UNKNOWN;
-        }
-        if (peer.snapshotIds().getLast().equals(Snapshot.INITIAL.id())) {
-            return isPeerFull ? Protection.STANDBY_FULL : Protection.SEEDING;
-        }
-        if (!peer.snapshotIds().contains(acknowledged.id()) && peer.custody().isStandby()) {
-            return Protection.NO_COMMON_SNAPSHOT;
-        }
-        if (isPeerFull) {
-            return Protection.STANDBY_FULL;
-        }
-        // A takeover that has been heard of counts at once, before the entry that records it commits.
-        PeerRecord latestPeer =
-                requireNonNull(context.getProposed().getCustody().peer());
-        boolean isProtected = peer.custody().isStandby()
-                && latestPeer.custody().isStandby()
-                && acknowledged.epoch() == custody.current().epoch()
-                && mirror.measureMaxAgeMillis() <= layout.spec().rpoMillis();
-        if (isProtected) {
-            return Protection.PROTECTED;
-        }
-        return Protection.CATCHING_UP;
+/** The pure function from a group's condition to its protection and its write restriction. */
+final class ProtectionRules {
+    /** Covers the time from the decision until the client has the reply. */
+    static final int ACKNOWLEDGEMENT_MARGINS_PER_RPO = 30;
+
+    /**
+     * @param isBounded whether the policy holds the RPO now
+     * @param isSuspended whether a suspension is logged or proposed, even one that the policy disregards
+     * @param ageMillis an upper bound on the age of the oldest acknowledged write that the standby lacks
+     */
+    record Condition(
+            MirrorPhase phase,
+            PeerContact.State contact,
+            boolean isBounded,
+            boolean isSuspended,
+            long ageMillis,
+            long rpoMillis,
+            boolean isStandbyFull,
+            boolean isSourceDamaged,
+            boolean isPacing) {}
+
+    record Assessment(Protection protection, WriteRestriction restriction) {}
+
+    private ProtectionRules() {}
+
+    static Assessment assessCondition(Condition condition) {
+        Protection protection = computeProtection(condition);
+        return new Assessment(
+                protection != Protection.PROTECTED && condition.isSourceDamaged()
+                        ? Protection.SOURCE_DAMAGED
+                        : protection,
+                computeRestriction(
+                        condition.isBounded(), condition.ageMillis(), condition.rpoMillis(), condition.isPacing()));
     }
 
-    /** Returns whether the group would be protected if the peer answered, and enforcement keeps it so meanwhile. */
-    boolean staysProtectedWithoutContact(@Nullable PeerReport peerReport) {
-        return isEnforcedIfRequired(context.getCommitted())
-                && isEnforcedIfRequired(context.getProposed())
-                && computeMirrorState(true, peerReport) == Protection.PROTECTED;
+    /** The part of {@link #assessCondition} that each write's acknowledgement needs. */
+    static WriteRestriction computeRestriction(boolean isBounded, long ageMillis, long rpoMillis, boolean isPacing) {
+        if (isBounded && ageMillis > rpoMillis - rpoMillis / ACKNOWLEDGEMENT_MARGINS_PER_RPO) {
+            return WriteRestriction.HELD;
+        }
+        return isPacing ? WriteRestriction.PACED : WriteRestriction.NONE;
     }
 
-    private static boolean isEnforcedIfRequired(GroupState state) {
-        return state.isEnforcing() || LagControl.findEnforcedSpec(state) == null;
+    private static Protection computeProtection(Condition condition) {
+        Protection recorded = computeRecordedProtection(condition);
+        boolean isRecordUncommitted = condition.contact() == PeerContact.State.RECORD_UNCOMMITTED;
+        return switch (condition.phase()) {
+            case STANDING_DOWN, SPLIT -> recorded;
+            case PAUSED, RESTORING -> isRecordUncommitted ? Protection.UNKNOWN : recorded;
+            case NO_PEER_RECORD ->
+                switch (condition.contact()) {
+                    case RECORD_UNCOMMITTED -> Protection.UNKNOWN;
+                    case NO_LINK -> Protection.PEER_UNREACHABLE;
+                    default -> recorded;
+                };
+            default ->
+                switch (condition.contact()) {
+                    case ANSWERING -> recorded;
+                    case RECORD_UNCOMMITTED, CONNECTING -> Protection.UNKNOWN;
+                    // The standby's replicas keep its snapshot while it changes its primary.
+                    case FAILING_OVER -> recorded == Protection.PROTECTED ? recorded : Protection.PEER_UNREACHABLE;
+                    case SILENT, NO_LINK -> Protection.PEER_UNREACHABLE;
+                };
+        };
+    }
+
+    /** Returns the protection if the peer's logged record is current. */
+    private static Protection computeRecordedProtection(Condition condition) {
+        boolean isFull = condition.isStandbyFull();
+        return switch (condition.phase()) {
+            case STANDING_DOWN, AT_FORK -> Protection.RESYNCING;
+            case SPLIT -> Protection.SPLIT;
+            case PAUSED -> Protection.PAUSED;
+            case RESTORING, NO_PEER_RECORD -> Protection.SEEDING;
+            case RECEIVING -> Protection.UNKNOWN;
+            case NO_COMMON_SNAPSHOT -> Protection.NO_COMMON_SNAPSHOT;
+            case STANDBY_AT_FORK -> isFull ? Protection.STANDBY_FULL : Protection.RESYNCING;
+            case STANDBY_EMPTY -> isFull ? Protection.STANDBY_FULL : Protection.SEEDING;
+            case HANDOVER, STANDBY_AT_EARLIER_EPOCH -> isFull ? Protection.STANDBY_FULL : Protection.CATCHING_UP;
+            case STANDBY_AT_CURRENT_EPOCH -> {
+                if (isFull) {
+                    yield Protection.STANDBY_FULL;
+                }
+                yield condition.ageMillis() <= condition.rpoMillis() && !condition.isSuspended()
+                        ? Protection.PROTECTED
+                        : Protection.CATCHING_UP;
+            }
+        };
     }
 }

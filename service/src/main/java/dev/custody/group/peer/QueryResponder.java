@@ -51,9 +51,8 @@ final class QueryResponder {
         if (unansweredQueryCount == MAX_UNANSWERED_QUERY_COUNT) {
             return;
         }
-        boolean wasAnswerLost = isRepeated && unansweredQueryCount == 0;
         unansweredQueryCount++;
-        sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, applyCount, wasAnswerLost));
+        sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, applyCount));
     }
 
     /** A slow disk delays commits, but the lease shows that this side still has its quorum, so the peer sees no cut. */
@@ -67,19 +66,12 @@ final class QueryResponder {
         }
     }
 
-    private void sendAnswer(
-            String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount, boolean wasAnswerLost) {
+    private void sendAnswer(String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount) {
         Runnable answer = () -> {
             unansweredQueryCount--;
             var message = new CustodyAnswer(
                     query.groupId(), query.queryId(), applyCount.apply(localReport.buildReport(query.confirmTerm())));
             link.send(peerNode, message);
-            if (wasAnswerLost) {
-                // The peer's followers forward it, in case only the path to its primary is broken.
-                query.report().replicaNodes().stream()
-                        .filter(nodeName -> !nodeName.equals(peerNode))
-                        .forEach(nodeName -> link.send(nodeName, message));
-            }
         };
         if (query.confirmTerm()) {
             context.getLog().runAfterCommit(() -> context.getLog().confirmTerm(answer));

@@ -79,11 +79,6 @@ public sealed interface GroupMessage extends Message {
     record ForwardedQuery(@Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyQuery query)
             implements GroupMessage {}
 
-    /** An answer that {@code peerNode}, in the peer region, sent to a node that is not the primary. */
-    @Wire(110)
-    record ForwardedAnswer(
-            @Wire(1) String peerNode, @Wire(2) MirrorMessage.CustodyAnswer answer) implements GroupMessage {}
-
     /**
      * Replaces the space that a member sets aside for the group's resync. A {@code queryId} of 0 needs no answer.
      *

@@ -14,6 +14,7 @@ import dev.custody.model.Reprotection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import dev.custody.model.Stored;
+import dev.custody.model.SuspensionReason;
 import dev.custody.model.Wire;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
@@ -61,6 +62,7 @@ public sealed interface GroupReply {
             @Wire(11) @Nullable Double lagSeconds,
             @Wire(12) @Nullable Double ageSeconds,
             @Wire(13) WriteRestriction writeRestriction,
+            @Wire(40) @Nullable SuspensionReason rpoSuspension,
             @Wire(14) long divergedBytes,
             @Wire(15) long divergedDataBytes,
             @Wire(16) @Nullable UUID forkSnapshot,
@@ -91,13 +93,19 @@ public sealed interface GroupReply {
             @Wire(7) long logIndex)
             implements GroupReply {}
 
-    /** {@code protection} is the peer's own last report, which tells a standby when a resync has finished. */
+    /**
+     * The peer's last committed record.
+     *
+     * @param protection the peer's own last report, which tells a standby when a resync has finished
+     * @param isRecordAwaited whether the link is up, and the peer's current record has yet to arrive or to commit
+     */
     record PeerStatus(
             @Wire(1) boolean reachable,
             @Wire(2) CustodyState state,
             @Wire(3) long epoch,
             @Wire(4) UUID takeoverId,
-            @Wire(5) Protection protection) {}
+            @Wire(5) Protection protection,
+            @Wire(6) boolean isRecordAwaited) {}
 
     /** A creation, or a request that has acted, in this region. {@code action} is create, stand_down or the job's. */
     record HistoryEvent(

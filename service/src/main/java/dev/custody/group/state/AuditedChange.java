@@ -86,6 +86,7 @@ public record AuditedChange(
                     GroupCommand.RemoveInstances _,
                     GroupCommand.UnguardedWriterCommand _,
                     GroupCommand.SetEnforcement _,
+                    GroupCommand.SetSuspension _,
                     GroupCommand.ArmTakeover _,
                     GroupCommand.SetTakeoverDamping _,
                     GroupCommand.RecordCompleteness _,

@@ -10,6 +10,7 @@ import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
+import dev.custody.model.SuspensionReason;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -269,15 +270,14 @@ public sealed interface GroupCommand {
 
     /**
      * {@code recoveryBackupId} is null if the region has a snapshot, and in entries of releases before 0.3.0.
-     * {@code keepsEnforcement} marks a handover from a peer that answers, or a takeover by a region that holds custody and is
-     * in enforcement. Neither is a split, so neither ends the bound.
+     * {@code keepsStrictPolicy} is false if the peer did not answer. A takeover that sets the flag suspends that policy anyway.
      */
     @Stored("TakeOver")
     record TakeOver(
             @Stored("request") RequestTable.Entry request,
             @Stored("takeoverId") UUID takeoverId,
             @Stored("recoveryBackupId") @Nullable String recoveryBackupId,
-            @Stored("keepsEnforcement") boolean keepsEnforcement)
+            @Stored("keepsEnforcement") boolean keepsStrictPolicy)
             implements GroupCommand {}
 
     @Stored("Release")
@@ -354,6 +354,11 @@ public sealed interface GroupCommand {
             @Stored("version") int version)
             implements GroupCommand {}
 
+    /** A null {@code reason} ends the suspension of the RPO. */
+    @Stored("SetSuspension")
+    record SetSuspension(@Stored("reason") @Nullable SuspensionReason reason) implements GroupCommand {}
+
+    /** Only releases before 0.4.0 logged it. */
     @Stored("SetEnforcement")
     record SetEnforcement(@Stored("enforcing") boolean enforcing) implements GroupCommand {}
 

@@ -15,6 +15,7 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Cbor;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Stored;
+import dev.custody.model.SuspensionReason;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,8 +56,9 @@ public final class GroupState {
     @Stored("lastWriteMillis")
     private long lastWriteMillis = SnapshotChain.NEVER;
 
+    /** Only releases before 0.4.0 stored it. {@link #decode} converts it to a suspension. */
     @Stored("enforcing")
-    private boolean enforcing;
+    private @Nullable Boolean enforcing;
 
     @Stored("paused")
     private boolean paused;
@@ -119,13 +121,17 @@ public final class GroupState {
     private final NavigableMap<Long, AuditedChange> unconfirmedChanges = new TreeMap<>();
 
     @Stored("strictPolicy")
-    private final StrictPolicy strictPolicy = new StrictPolicy();
+    private final RpoSuspension suspension = new RpoSuspension();
 
     public static GroupState decode(byte[] bytes) {
         GroupState state = bytes.length == 0 ? new GroupState() : STATE_CODEC.decode(bytes, GroupState.class);
         if (state.formatVersion != FORMAT_VERSION) {
             throw new IllegalStateException(
                     "group state has formatVersion=%d, expected %d".formatted(state.formatVersion, FORMAT_VERSION));
+        }
+        if (state.enforcing != null) {
+            state.suspension.convertEnforcement(state.enforcing, state);
+            state.enforcing = null;
         }
         return state;
     }
@@ -147,14 +153,27 @@ public final class GroupState {
         return lastWriteMillis == SnapshotChain.NEVER || custody.current().isStandby() ? null : lastWriteMillis;
     }
 
-    /** Returns whether writes wait rather than take the lag past the recovery point objective. */
-    public boolean isEnforcing() {
-        return enforcing;
+    public RpoSuspension getSuspension() {
+        return suspension;
     }
 
-    /** Returns whether they wait even while the standby cannot take deltas. */
-    boolean isStrictPolicyInEffect() {
-        return strictPolicy.isInEffect(this);
+    /** Returns the suspension's reason if it lets writes pass an RPO that the policy would otherwise hold. */
+    public @Nullable SuspensionReason findSuspensionInEffect() {
+        return suspension.findReasonInEffect(this);
+    }
+
+    /** Returns 0 without a spec. */
+    public long getRpoMillis() {
+        Layout layout = chain.getLayout();
+        return layout == null ? 0 : layout.spec().rpoMillis();
+    }
+
+    /** Returns whether the peer is a standby without the snapshot that it acknowledged last. */
+    public boolean hasStandbyLostSnapshot() {
+        PeerRecord peer = custody.peer();
+        return peer != null
+                && peer.custody().isStandby()
+                && !peer.snapshotIds().contains(chain.getOldest().snapshot().id());
     }
 
     boolean isPaused() {
@@ -183,12 +202,6 @@ public final class GroupState {
     /** Returns the backup that a takeover recovers from, if the stand-down that made it left no snapshot. */
     public @Nullable StoredBackup findRecoveryBackup() {
         return custody.atFork() && chain.getLayout() == null ? resync.findLatestBackup(backups) : null;
-    }
-
-    /** Returns whether the current epoch began with a creation from a spec, and not from a backup. */
-    public boolean wasCreatedEmpty() {
-        return !creations.isEmpty()
-                && creations.getLast().epoch() == custody.current().epoch();
     }
 
     public boolean isDeleted() {
@@ -347,7 +360,6 @@ public final class GroupState {
     public void apply(long index, GroupCommand command, LayerEditor editor) {
         CustodyRecord before = custody.current();
         long previousActiveSinceEpoch = custody.activeSinceEpoch();
-        boolean hadSplitBrainRisk = custody.splitBrainRisk();
         Layout previousLayout = chain.getLayout();
         applyCommand(index, command, editor);
         if (!Objects.equals(previousLayout, chain.getLayout())
@@ -355,9 +367,12 @@ public final class GroupState {
                 || command instanceof GroupCommand.KeepBranch) {
             recordGroupDeletion();
         }
-        if (strictPolicy.updateSuspension(command, hadSplitBrainRisk, this)) {
-            enforcing = false;
+        // Before 0.4.0, which confirms the suspension, a new group inherited the pause of a deleted one.
+        if (suspension.isConfirmed()
+                && (command instanceof GroupCommand.Create || command instanceof GroupCommand.CreateClone)) {
+            paused = false;
         }
+        suspension.applyCommand(command, this);
         if (custody.activeSinceEpoch() != previousActiveSinceEpoch) {
             owners.removeOwners();
         }
@@ -372,9 +387,9 @@ public final class GroupState {
         }
     }
 
-    /** Returns whether writes are paced and held. The strict policy does so outside enforcement too. */
+    /** Returns whether writes are paced and held rather than take the lag past the RPO. */
     public boolean holdsObjective() {
-        return enforcing || isStrictPolicyInEffect();
+        return suspension.holdsObjective(this);
     }
 
     private void recordGroupDeletion() {
@@ -448,10 +463,8 @@ public final class GroupState {
                 clone.detachOrigin();
                 paused = false;
             }
-            case GroupCommand.RestoreInPlace restore -> {
+            case GroupCommand.RestoreInPlace restore ->
                 custody = beginTransition(editor).applyRestore(restore);
-                enforcing &= restore.keepsEnforcement();
-            }
             case GroupCommand.CopyCommand copyCommand -> copies.apply(index, copyCommand, this, editor);
             case GroupCommand.BranchCommand branchCommand -> branch.apply(index, branchCommand, this, editor);
             case GroupCommand.SetPaused(RequestTable.Entry request, boolean isPaused) -> {
@@ -471,7 +484,6 @@ public final class GroupState {
                                 takeOver.takeoverId(),
                                 findLoggedBackup(takeOver),
                                 takeOver.recoveryBackupId() != null);
-                enforcing |= takeOver.keepsEnforcement();
             }
             case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) -> {
                 custody = beginTransition(editor).applyRelease(request, finalSnapshotId);
@@ -499,7 +511,7 @@ public final class GroupState {
             case GroupCommand.RecordWriteAges _ -> {}
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
             case GroupCommand.SetTakeoverDamping(TakeoverDamping damping) -> takeoverDamping = damping;
-            case GroupCommand.SetEnforcement enforcement -> enforcing = enforcement.enforcing();
+            case GroupCommand.SetEnforcement _, GroupCommand.SetSuspension _ -> {}
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
                 chain.freezeHead(snapshotId, custody.current().epoch(), timeMillis);
                 chain.openHead(index, editor);

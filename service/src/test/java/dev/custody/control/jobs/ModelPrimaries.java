@@ -122,6 +122,7 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         null,
                         WriteRestriction.NONE,
+                        null,
                         0,
                         0,
                         null,

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedSealTest {
     private static final String BACKUP_ID = "orders.e1-00000001";
 
-    private static final class IgnoringEditor implements SnapshotChain.LayerEditor {
+    static final class IgnoringEditor implements SnapshotChain.LayerEditor {
         @Override
         public void createLayer(long layerId, long parentLayerId) {}
 

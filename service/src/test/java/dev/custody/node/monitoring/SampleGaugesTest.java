@@ -56,6 +56,7 @@ final class SampleGaugesTest {
                 ageSeconds,
                 ageSeconds,
                 WriteRestriction.NONE,
+                null,
                 4096,
                 4096,
                 new UUID(0, 1),

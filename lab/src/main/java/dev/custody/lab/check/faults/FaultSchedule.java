@@ -119,12 +119,13 @@ public final class FaultSchedule {
         awaitRepair();
     }
 
-    /** A killed node may return before its absence is noticed. A partial fault also outlasts the timeouts that end enforcement. */
+    /** A killed node may return before its absence is noticed. A partial fault also outlasts the timeouts of a cut. */
     private Duration chooseDuration(FaultKind kind) {
         return Duration.ofMillis(
                 switch (kind) {
                     case PAUSE, ISOLATE -> random.nextInt(8000, 12_000);
                     case PAIR_CUT, UNLINK, SLOW_DISK -> random.nextInt(25_000, 35_000);
+                    case WRONG_MTU -> random.nextInt(60_000, 70_000);
                     case KILL, WIPE, ROLLBACK, REGION_KILL, LINK_CUT -> random.nextInt(0, 12_000);
                 });
     }

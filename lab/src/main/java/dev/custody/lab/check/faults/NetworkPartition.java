@@ -45,7 +45,7 @@ public final class NetworkPartition {
     public static void checkNamespace() {
         if (System.getenv("CUSTODY_PRIVATE_NETWORK") == null) {
             throw new IllegalArgumentException(
-                    "faults: isolate, pair_cut and unlink change routing rules; run the command with scripts/run-in-private-network.sh");
+                    "faults: isolate, pair_cut, unlink and wrong_mtu change network rules; run the command with scripts/run-in-private-network.sh");
         }
     }
 
@@ -78,10 +78,11 @@ public final class NetworkPartition {
         }
     }
 
-    private void blockConnections(LocalNode source, LocalNode target) {
+    /** Lists the ports of {@code target} that the nodes of {@code sourceRegion} connect to. */
+    static List<Integer> listPorts(LocalCluster cluster, String sourceRegion, LocalNode target) {
         var configuration = NodeConfiguration.load(cluster.getLayout().getConfigurationFile(target.name()));
         List<Integer> ports = new ArrayList<>();
-        if (source.region().equals(target.region())) {
+        if (sourceRegion.equals(target.region())) {
             ports.add(configuration.nodePort());
             configuration.zookeeperMembers().stream()
                     .filter(member -> member.name().equals(target.name()))
@@ -90,9 +91,15 @@ public final class NetworkPartition {
         } else {
             ports.add(URI.create("//" + configuration.advertisedLinkAddress()).getPort());
         }
+        return ports;
+    }
+
+    private void blockConnections(LocalNode source, LocalNode target) {
         long sourcePid = Objects.requireNonNull(source.pid(), "pid");
-        ports.forEach(port ->
-                blockedPidsByPort.computeIfAbsent(port, _ -> new HashSet<>()).add(sourcePid));
+        listPorts(cluster, source.region(), target)
+                .forEach(port -> blockedPidsByPort
+                        .computeIfAbsent(port, _ -> new HashSet<>())
+                        .add(sourcePid));
     }
 
     private void classifyConnections() throws IOException {

@@ -37,6 +37,10 @@ final class NodeFaults {
     }
 
     void injectFault(FaultKind kind, List<LocalNode> nodes, Duration duration) throws IOException {
+        if (kind == FaultKind.WRONG_MTU) {
+            MtuMismatch.dropLargePackets(cluster, nodes, duration);
+            return;
+        }
         if (kind.isPartition()) {
             var partition = new NetworkPartition(cluster);
             nodes.forEach(node -> partition.addCuts(node, listUnreachableNodes(kind, node)));

@@ -16,6 +16,8 @@ public enum FaultKind {
     PAIR_CUT,
     /** One node is cut off from the peer region, and from nothing else. */
     UNLINK,
+    /** Packets above 1,500 bytes from the nodes of both regions to one node are lost. */
+    WRONG_MTU,
     /** Each sync of one node is delayed. */
     SLOW_DISK,
     /** SIGKILL of all the nodes of a region. */
@@ -23,7 +25,7 @@ public enum FaultKind {
     LINK_CUT;
 
     public boolean isPartition() {
-        return this == ISOLATE || this == PAIR_CUT || this == UNLINK;
+        return this == ISOLATE || this == PAIR_CUT || this == UNLINK || this == WRONG_MTU;
     }
 
     public boolean keepsProcessRunning() {

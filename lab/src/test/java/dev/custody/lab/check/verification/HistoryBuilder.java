@@ -133,6 +133,7 @@ final class HistoryBuilder {
                 lagSeconds,
                 lagSeconds,
                 WriteRestriction.NONE,
+                null,
                 0,
                 0,
                 0,

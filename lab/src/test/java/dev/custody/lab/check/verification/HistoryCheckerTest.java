@@ -235,6 +235,7 @@ class HistoryCheckerTest {
             PROTECTED,   7, KILL,        north-1, BOUNDED_LAG
             PROTECTED,   7, PAUSE,       south-1, BOUNDED_LAG
             PROTECTED,   7, UNLINK,      north-1, BOUNDED_LAG
+            PROTECTED,   7, WRONG_MTU,   south-1, BOUNDED_LAG
             PROTECTED,   7, PAIR_CUT,    south-1, BOUNDED_LAG
             PROTECTED,   7, SLOW_DISK,   south-1, BOUNDED_LAG
             PROTECTED,   7, REGION_KILL, north-1, BOUNDED_LAG

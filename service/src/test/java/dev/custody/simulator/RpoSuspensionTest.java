@@ -1,0 +1,157 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.peer.PathMessage;
+import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.GroupSpec.RpoPolicy;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.SuspensionReason;
+import dev.custody.model.WriteRestriction;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The RPO is held unless the status names a suspension. */
+final class RpoSuspensionTest {
+    private final PairFixture pair = new PairFixture();
+    private final GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
+
+    @ParameterizedTest
+    @EnumSource(names = {"CUT", "SPLIT", "PAUSE", "RESEED"})
+    void namesTheReasonUntilTheGroupHasCaughtUp(SuspensionReason reason) {
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        Runnable endCause = startCause(reason);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(reason);
+
+        endCause.run();
+        pair.restartRegion(pair.north, _ -> {});
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(reason);
+
+        pair.link.setDropFilter(_ -> false);
+        Status status = pair.awaitStatus(pair.north, current -> current.protection() == Protection.PROTECTED);
+        assertThat(status.rpoSuspension()).isNull();
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        assertHoldsWritesAtRpo(pair.north);
+    }
+
+    /** Returns the action that ends the cause. */
+    private Runnable startCause(SuspensionReason reason) {
+        return switch (reason) {
+            case CUT -> {
+                pair.cutLink();
+                yield pair.link::healPartitions;
+            }
+            case PAUSE -> {
+                pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
+                yield () -> pair.runJob(pair.north, JobAction.RESUME_MIRROR);
+            }
+            case SPLIT -> {
+                pair.runJob(pair.south, JobAction.TAKEOVER);
+                pair.awaitStatus(pair.north, Status::splitBrainRisk);
+                pair.runJob(pair.north, JobAction.TAKEOVER);
+                yield () -> pair.runJob(pair.south, JobAction.RESYNC);
+            }
+            default -> {
+                pair.runJob(pair.south, JobAction.RESEED);
+                yield () -> {};
+            }
+        };
+    }
+
+    @Test
+    void strictGroupInheritsNoPauseFromItsName() {
+        applyPolicy(pair.north, RpoPolicy.STRICT);
+        pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
+        pair.runJob(pair.north, JobAction.DELETE_GROUP);
+        pair.cutLink();
+
+        applyPolicy(pair.north, RpoPolicy.STRICT);
+
+        assertHoldsWritesAtRpo(pair.north);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesUnderANameThatWasReusedDuringAShortCut(boolean isInOtherRegion) {
+        Site site = isInOtherRegion ? pair.south : pair.north;
+        pair.runJob(pair.north, JobAction.DELETE_GROUP);
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.cutLink();
+        pair.scheduler.runFor(Duration.ofSeconds(8));
+
+        applyPolicy(site, RpoPolicy.ENFORCE);
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+        pair.link.healPartitions();
+
+        assertHoldsWritesAtRpo(site);
+    }
+
+    @Test
+    void holdsWritesAfterASecondTakeoverThatPrecedesTheEndOfAHandover() {
+        pair.runJob(pair.north, JobAction.RELEASE);
+        pair.link.setDropFilter(MirrorMessage.class::isInstance);
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+
+        assertHoldsWritesAtRpo(pair.south);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesWhileOnlyThePrimaryLacksTheLink(boolean hasObservations) {
+        // Without LinkAnswer, the primary cannot hand its role over.
+        pair.north
+                .region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof GroupMessage.LinkAnswer
+                        || (!hasObservations && message instanceof PathMessage));
+
+        pair.link.partitionNodes(
+                List.of(pair.findPrimary(pair.north).getName()),
+                pair.south.region().listNodeNames());
+
+        assertHoldsWritesAtRpo(pair.north);
+    }
+
+    @Test
+    void holdsWritesWhileAStandbyWithAQuorumAnswersNoQuery() {
+        pair.link.setDropFilter(MirrorMessage.class::isInstance);
+
+        assertHoldsWritesAtRpo(pair.north);
+    }
+
+    private void applyPolicy(Site site, RpoPolicy policy) {
+        var request = new GroupRequest.ApplySpec(Deployment.replacePolicy(spec, policy), false);
+        assertThat(site.awaitReply(GROUP_NAME, request).result().outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    private void assertHoldsWritesAtRpo(Site site) {
+        pair.writeBytes(site, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+        CompletableFuture<Void> write = pair.startWrite(site, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+
+        assertThat(write).isNotDone();
+        assertThat(site.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.HELD);
+        assertThat(site.awaitStatus(GROUP_NAME).rpoSuspension()).isNull();
+    }
+}
