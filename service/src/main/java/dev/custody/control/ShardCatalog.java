@@ -82,6 +82,13 @@ final class ShardCatalog implements Catalog {
     }
 
     @Override
+    public void synchronizeView(Consumer<Boolean> callback) {
+        var _ = caches.placements()
+                .synchronizeValues()
+                .whenComplete((_, failure) -> loop.execute(() -> callback.accept(failure == null)));
+    }
+
+    @Override
     public Collection<String> listStorageNodes() {
         return caches.listStorageNodes();
     }

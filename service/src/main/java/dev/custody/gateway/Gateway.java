@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway {
     static final Duration ATTACH_TIMEOUT = Duration.ofSeconds(60);
 
-    /** A group created through another node reaches this node's catalog a moment later. */
-    private static final Duration CATALOG_LAG_ALLOWANCE = Duration.ofMillis(250);
+    private static final Duration CATALOG_RETRY_INTERVAL = Duration.ofMillis(200);
 
     private final EventLoop loop;
     private final GroupClient client;
@@ -83,16 +82,30 @@ public final class Gateway {
             String clientAddress,
             @Nullable UnguardedWriter unguarded,
             Consumer<AttachResult> callback) {
+        long deadlineMillis = loop.getMonotonicMillis() + ATTACH_TIMEOUT.toMillis();
+        awaitPlacement(export, deadlineMillis, () -> sendAttach(export, clientAddress, unguarded, callback), callback);
+    }
+
+    /** The catalog can lag for any time, so only a synchronized one shows that a group does not exist. */
+    private void awaitPlacement(
+            ExportName export, long deadlineMillis, Runnable onPlaced, Consumer<AttachResult> onRefused) {
         if (isKnownGroup(export)) {
-            sendAttach(export, clientAddress, unguarded, callback);
+            onPlaced.run();
             return;
         }
-        loop.schedule(CATALOG_LAG_ALLOWANCE, () -> {
+        catalog.synchronizeView(isSynchronized -> {
             if (isKnownGroup(export)) {
-                sendAttach(export, clientAddress, unguarded, callback);
-            } else {
-                callback.accept(new AttachResult.Refused(
+                onPlaced.run();
+            } else if (isSynchronized) {
+                onRefused.accept(new AttachResult.Refused(
                         "group \"%s\" does not exist in this region".formatted(export.groupName())));
+            } else if (loop.getMonotonicMillis() < deadlineMillis) {
+                loop.schedule(
+                        CATALOG_RETRY_INTERVAL, () -> awaitPlacement(export, deadlineMillis, onPlaced, onRefused));
+            } else {
+                onRefused.accept(new AttachResult.Refused(
+                        "group \"%s\" is unknown to this node, and ZooKeeper did not answer within %d s"
+                                .formatted(export.groupName(), ATTACH_TIMEOUT.toSeconds())));
             }
         });
     }

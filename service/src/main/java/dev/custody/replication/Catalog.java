@@ -16,6 +16,9 @@ public interface Catalog {
 
     Collection<Placement> listPlacements();
 
+    /** {@code callback} receives true once the view holds every placement that was stored before this call, or false if the store is unreachable. */
+    void synchronizeView(Consumer<Boolean> callback);
+
     /** Returns whether the group has a placement, in this shard or another. */
     boolean isPlaced(String groupName);
 

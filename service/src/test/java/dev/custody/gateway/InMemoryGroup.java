@@ -56,6 +56,11 @@ public final class InMemoryGroup {
                 .toList();
         return new Catalog() {
             @Override
+            public void synchronizeView(Consumer<Boolean> callback) {
+                callback.accept(true);
+            }
+
+            @Override
             public Collection<String> listStorageNodes() {
                 return List.of("a");
             }

@@ -158,6 +158,17 @@ public final class CatalogStore {
         }
 
         @Override
+        public void synchronizeView(Consumer<Boolean> callback) {
+            runAtStore(() -> {
+                List<Placement> storedPlacements = List.copyOf(placements.values());
+                loop.schedule(drawDelay(), () -> {
+                    storedPlacements.forEach(this::showPlacement);
+                    callback.accept(true);
+                });
+            });
+        }
+
+        @Override
         public boolean isPlaced(String groupName) {
             return placements.containsKey(Names.deriveGroupId(groupName));
         }
