@@ -22,3 +22,18 @@ The term is stored by the compare-and-set that performs the recovery, so no late
 comparison. The term is also part of the gateway's writer key, so that a fenced connection does not end a new one's session.
 
 Such a recovery fences its old connections even if the surviving copy lacked nothing, because nothing can prove that.
+
+## Clients that reconnect
+
+The term fences connections, not clients. An external server reconnected to `GROUP/DISK@EPOCH`, got the new term, and wrote from a cache that held lost writes.
+
+| Option | Result |
+|---|---|
+| End the held epochs, and let a takeover issue a new one | In a split, that takeover would choose the survivor |
+| Refuse only epochs up to the recovered one | The lost entries can include a takeover, whose epoch is then issued again |
+| Mark the listed clients as stale | Their entries can be among the lost ones, and `@EPOCH` leaves none |
+| Refuse all unmanaged writers while the placement's recovery term is above the last one that an operator cleared | Chosen |
+
+The chosen rule needs no log entry at the recovery, so no primary can serve a write before it applies. It costs one `attachment clear` after each such recovery,
+on a standby too. The state of 0.3.0 has no cleared term, so an earlier recovery needs that command once after the upgrade.
+`LateWriteTest` now expects the refusal, and clears it before the checks that it had.

@@ -3,7 +3,26 @@ import { spawn } from 'node:child_process';
 import { findRow, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
-const { cluster, testPage } = await startSuite([{ name: 'orders' }]);
+const { cluster, testPage } = await startSuite([{ name: 'orders' }, { name: 'billing' }]);
+
+testPage('names a stale client, and clears its entry', 'groups?id=billing', async (page) => {
+  const client = spawn('qemu-io', ['-f', 'raw', `${cluster.listNodes('north')[0].nbd_url}/billing/data`]);
+  try {
+    await waitForText(page, 'Clients without @EPOCH are connected or may reconnect in north');
+  } finally {
+    client.kill();
+  }
+  await waitForText(page, 'No connection is open, but the clients named above may reconnect.');
+  await cluster.runJob('north', 'failover', ['billing']);
+  await waitForText(page, 'Stale clients may remain in north');
+  await saveScreenshots(page, 'stale-clients');
+
+  await page.getByRole('button', { name: 'Clear entries…' }).click();
+  await page.getByRole('dialog').getByRole('textbox').fill('stopped');
+  await page.getByRole('dialog').getByRole('button', { name: 'Clear entries' }).click();
+
+  await waitForText(page, 'No client is attached.');
+});
 
 testPage('lists attached clients, and names a node that does not answer', 'groups?id=orders', async (page) => {
   await waitForText(page, 'No client is attached.');

@@ -3,12 +3,18 @@ import { useRegionPolls } from '../api/hooks.js';
 import { Notice } from './basics.js';
 import { renderTable } from './table.js';
 
-/** The NBD clients of one group in both regions. @param {{session: import('../api/session.js').Session, group: string}} props */
-export function Attachments({ session, group }) {
+/**
+ * The NBD clients of one group in both regions.
+ * @param {{session: import('../api/session.js').Session, group: string, hasEntries: boolean}} props
+ */
+export function Attachments({ session, group, hasEntries }) {
   const polls = useRegionPolls(session, (client) => client.findAttachments(group));
   const lists = polls.flatMap((poll) => (poll.data && poll.isCurrent ? poll.data : []));
   const unreachable = polls.flatMap((poll) => (poll.error ? poll.region : (poll.data?.unreachable_nodes ?? [])));
   const isComplete = unreachable.length === 0 && polls.every((poll) => poll.isCurrent);
+  const noClientText = hasEntries
+    ? 'No connection is open, but the clients named above may reconnect.'
+    : 'No client is attached.';
   return h(
     Fragment,
     null,
@@ -19,7 +25,7 @@ export function Attachments({ session, group }) {
       label: 'Attached clients',
       rows: lists.flatMap((list) => list.attachments).map((entry, index) => ({ ...entry, key: String(index) })),
       getKey: (entry) => entry.key,
-      emptyText: isComplete ? 'No client is attached.' : 'No client has been reported so far.',
+      emptyText: isComplete ? noClientText : 'No client has been reported so far.',
       initialOrder: { title: 'Export', descending: false },
       columns: [
         { title: 'Export', getValue: (entry) => entry.export },

@@ -3,6 +3,7 @@ import { useRegionPolls } from '../api/hooks.js';
 import { Attachments } from '../components/attachments.js';
 import { BackupTable } from '../components/backup-table.js';
 import { Card, Facts, ItemLink, Labels, Notice, ParentLink } from '../components/basics.js';
+import { ClientEntryNotices } from '../components/client-entries.js';
 import { StallNotices } from '../components/health.js';
 import { HistoryDrawing } from '../components/history-drawing.js';
 import { useJobDialog } from '../components/job-dialog.js';
@@ -36,13 +37,15 @@ export function GroupPage({ session, fleet, route: { id: name } }) {
   const polls = useRegionPolls(session, (client) => readReport(client, name));
   const reports = polls.flatMap((poll) => (poll.data && poll.isCurrent ? poll.data : []));
   const incompleteRegions = listIncompleteRegions(polls, (report) => report.status !== null);
+  const group = mergeGroup(name, new Map(reports.flatMap(({ region, status }) => (status ? [[region, status]] : []))));
+  const hasEntries = reports.some(({ status }) => status?.client_entries?.stale || status?.client_entries?.current);
   return h(
     Page,
     { title: name, parent: h(ParentLink, { section: 'groups', title: 'Groups' }), polls },
     reports.length === 0
       ? h('p', { class: 'empty' }, describeEmptyList(incompleteRegions, 'such group', 'Neither region has this group.'))
-      : h(GroupContent, { session, name, reports, regions: fleet.regions, incompleteRegions }),
-    reports.length > 0 && h(Attachments, { session, group: name }),
+      : h(GroupContent, { session, group, reports, regions: fleet.regions, incompleteRegions }),
+    reports.length > 0 && h(Attachments, { session, group: name, hasEntries }),
   );
 }
 
@@ -56,10 +59,13 @@ async function readReport(client, name) {
   return detail && { ...detail, status: detail.group.status, events: history?.events ?? [] };
 }
 
-/** @param {{session: import('../api/session.js').Session, name: string, reports: GroupReport[], regions: string[], incompleteRegions: string[]}} props */
-function GroupContent({ session, name, reports, regions, incompleteRegions }) {
+/**
+ * @param {{session: import('../api/session.js').Session, group: Group, reports: GroupReport[], regions: string[],
+ *   incompleteRegions: string[]}} props
+ */
+function GroupContent({ session, group, reports, regions, incompleteRegions }) {
   const { proposeJob, jobDialog } = useJobDialog(session);
-  const group = mergeGroup(name, new Map(reports.flatMap(({ region, status }) => (status ? [[region, status]] : []))));
+  const { name } = group;
   return h(
     Fragment,
     null,
@@ -86,6 +92,7 @@ function GroupContent({ session, name, reports, regions, incompleteRegions }) {
       }),
     ),
     h(WriteRestrictionNotices, { groups: [group] }),
+    h(ClientEntryNotices, { session, groups: [group], regions, kinds: ['stale', 'current'] }),
     h(ServerNotices, { statuses: reports.map((report) => report.status) }),
     h(
       Card,

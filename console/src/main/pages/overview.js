@@ -1,6 +1,7 @@
 import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge, Card, Facts, Icon } from '../components/basics.js';
+import { ClientEntryNotices } from '../components/client-entries.js';
 import { EnsembleNotice, MissingReplicaNotices, StallNotices } from '../components/health.js';
 import { StatusCounts } from '../components/job-status.js';
 import { JobTable } from '../components/job-tables.js';
@@ -30,6 +31,7 @@ export function OverviewPage({ session, fleet }) {
     polls.map(({ data, isCurrent }) => isCurrent && data && h(MissingReplicaNotices, data)),
     h(StallNotices, fleet),
     h(WriteRestrictionNotices, { groups: fleet.groups }),
+    h(ClientEntryNotices, { session, groups: fleet.groups, regions: fleet.regions, kinds: ['stale'] }),
     h(
       'section',
       { class: 'card', 'aria-label': 'Protection' },

@@ -8,6 +8,7 @@ import dev.custody.api.model.JobView;
 import dev.custody.api.model.Json;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
@@ -69,6 +70,7 @@ public final class ApiSamples {
                 Map.of(),
                 List.of(),
                 List.of(),
+                ClientEntries.NONE,
                 null,
                 null,
                 null,

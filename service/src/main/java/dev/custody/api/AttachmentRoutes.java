@@ -3,7 +3,6 @@ package dev.custody.api;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.AttachmentList;
 import dev.custody.control.Region;
-import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.AttachmentLister;
 import dev.custody.group.rpc.RegionAttachments;
@@ -40,8 +39,8 @@ record AttachmentRoutes(Region region, AttachmentLister lister) {
                 region.getName(),
                 entry.node(),
                 client.address(),
-                client.backupId() == null,
+                client.writable(),
                 client.managed(),
-                new ExportName(client.groupName(), client.diskName(), client.epoch(), client.backupId()).toString());
+                client.exportName());
     }
 }

@@ -175,6 +175,7 @@ final class GroupFinder {
 
             case START_DRILL -> selectByState(selection, state -> state == CustodyState.STANDBY);
             case STOP_DRILL -> selectDrills(selection, JOB_SELECTION);
+            case CLEAR_ATTACHMENTS -> filterGroups(selection, true, JOB_SELECTION, _ -> true);
             default -> filterGroups(selection, false, JOB_SELECTION, _ -> true);
         };
     }

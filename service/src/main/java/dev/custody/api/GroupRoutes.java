@@ -158,6 +158,7 @@ final class GroupRoutes {
                 status.labels(),
                 status.runningServers(),
                 status.serversNotRunning(),
+                status.clientEntries(),
                 status.forkTimeMillis(),
                 status.lastWriteTimeMillis(),
                 status.peerBranch(),

@@ -53,13 +53,17 @@ final class DiskWriter {
     /** Fails the handle's unsent writes. Those that were sent continue, because a session can have no gaps. */
     void removeHandle(DiskHandle handle, DiskError reason) {
         handles.remove(handle);
+        failUnsentWrites(handle, reason);
+        finishIfUnused();
+    }
+
+    private void failUnsentWrites(DiskHandle handle, DiskError reason) {
         failWrites(
                 unsentWrites.stream()
                         .filter(write -> write.handle().equals(handle))
                         .toList(),
                 reason);
         unsentWrites.removeIf(write -> write.handle().equals(handle));
-        finishIfUnused();
     }
 
     void submitWrite(PendingWrite write) {
@@ -103,6 +107,9 @@ final class DiskWriter {
         proposeSession(handle.getAttachment(), lastSeenSessionId, reply -> {
             if (reply.error() == DiskError.STALE_ATTACHMENT) {
                 handle.revokeHandle(DiskError.STALE_ATTACHMENT);
+                openFirstSession();
+            } else if (reply.error() == DiskError.STALE_CLIENTS) {
+                failUnsentWrites(handle, DiskError.STALE_CLIENTS);
                 openFirstSession();
             } else if (reply.error() == null && reply.currentSessionId() != proposedSessionId) {
                 lastSeenSessionId = reply.currentSessionId();
@@ -154,7 +161,9 @@ final class DiskWriter {
             Attachment attachment, long expectedSessionId, Consumer<GroupReply.WriterOpened> onReply) {
         proposedSessionId = group.loop().getRandom().nextLong(1, Long.MAX_VALUE);
         group.callUntilAnswered(
-                new GroupRequest.OpenWriter(attachment, gatewayId, proposedSessionId, expectedSessionId), onReply);
+                new GroupRequest.OpenWriter(
+                        attachment, gatewayId, proposedSessionId, expectedSessionId, session != null),
+                onReply);
     }
 
     /** {@code handle} is the one on whose behalf the session was proposed. */

@@ -46,7 +46,8 @@ public final class Gateway {
             int diskNumber,
             long activeSinceEpoch,
             long recoveryTerm,
-            @Nullable UUID instanceId) {}
+            @Nullable UUID instanceId,
+            @Nullable Long instanceNumber) {}
 
     /** {@code mayHostInstanceWithoutId} takes a group ID and a disk name, like that of {@code ServerSupervisor}. */
     public Gateway(
@@ -65,7 +66,7 @@ public final class Gateway {
 
     /** The group's log lists a client of {@code GROUP/DISK} from before its attach is answered until {@link DiskHandle#closeHandle}. */
     public void attachDisk(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
-        UnguardedWriter unguarded = export.epoch() != null || export.backupId() != null
+        UnguardedWriter unguarded = export.epoch() != null || !export.isWritable()
                 ? null
                 : new UnguardedWriter(
                         gatewayId + ++unguardedCount, "%s (disk %s)".formatted(clientAddress, export.diskName()));
@@ -74,7 +75,16 @@ public final class Gateway {
 
     /** Like {@link #attachDisk}, for a handle that gives only its size and flags to the client. It logs nothing. */
     public void describeDisk(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
-        attachIfKnown(export, clientAddress, null, callback);
+        // An attach with an instance number would fence the running instance.
+        var unnumberedExport = new ExportName(
+                export.groupName(),
+                export.diskName(),
+                export.epoch(),
+                export.backupId(),
+                export.instanceId(),
+                null,
+                export.isLiveReadOnly());
+        attachIfKnown(unnumberedExport, clientAddress, null, callback);
     }
 
     private void attachIfKnown(
@@ -132,10 +142,11 @@ public final class Gateway {
         Runnable removeClient = clients.addClient(new AttachedClient(
                 export.groupName(),
                 export.diskName(),
-                export.epoch(),
-                export.backupId(),
+                export.withoutInstanceId().toString(),
+                export.isWritable(),
                 export.instanceId() != null,
-                clientAddress));
+                clientAddress,
+                unguarded == null ? null : unguarded.connectionId()));
         Runnable unregisterClient = unguarded == null
                 ? null
                 : () -> group.callUntilAnswered(new GroupRequest.DetachWriter(unguarded.connectionId()), _ -> {});
@@ -153,7 +164,9 @@ public final class Gateway {
             callback.accept(result);
         };
         boolean requiresDriver = export.epoch() != null
+                && export.isWritable()
                 && export.instanceId() == null
+                && export.instanceNumber() == null
                 && mayHostInstanceWithoutId.test(export.getGroupId(), export.diskName());
         group.callWithTimeout(
                 new GroupRequest.Attach(
@@ -161,6 +174,7 @@ public final class Gateway {
                         export.epoch(),
                         export.backupId(),
                         export.instanceId(),
+                        export.instanceNumber(),
                         unguarded,
                         requiresDriver),
                 ATTACH_TIMEOUT,
@@ -180,7 +194,7 @@ public final class Gateway {
             callback.accept(new AttachResult.Refused(reply.message()));
             return;
         }
-        if (attachment.backupId() != null) {
+        if (!export.isWritable()) {
             callback.accept(new AttachResult.Attached(new DiskHandle(group, attachment, null, ++attachCount, null)));
             return;
         }
@@ -189,14 +203,16 @@ public final class Gateway {
                 attachment.diskNumber(),
                 attachment.activeSinceEpoch(),
                 attachment.recoveryTerm(),
-                export.instanceId());
+                export.instanceId(),
+                export.instanceNumber());
         DiskWriter existing = writers.get(key);
         if (existing != null && existing.isSuperseded(reply.writerSessionId(), attachment.logIndex())) {
             existing.handleFence();
         }
         // Each server instance has its own session, so it needs the same ordering as another gateway.
         long writerGatewayId = gatewayId
-                ^ (export.instanceId() == null ? 0 : export.instanceId().getLeastSignificantBits());
+                ^ (export.instanceId() == null ? 0 : export.instanceId().getLeastSignificantBits())
+                ^ (export.instanceNumber() == null ? 0 : ~export.instanceNumber());
         DiskWriter writer = writers.computeIfAbsent(
                 key, _ -> new DiskWriter(group, writerGatewayId, finished -> writers.remove(key, finished)));
         var handle = new DiskHandle(group, attachment, writer, ++attachCount, unregisterClient);

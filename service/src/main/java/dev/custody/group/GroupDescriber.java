@@ -67,6 +67,7 @@ record GroupDescriber(
                 mirror.getSender().getRemainingBytes(),
                 supervisor.listRunningServers(context.getGroupId()),
                 servers.listServersNotRunning(),
+                state.describeClientEntries(context.getRecoveryTerm()),
                 state.listBackups().size(),
                 state.getRequests().getRecordCount(),
                 state.isDeleted(),

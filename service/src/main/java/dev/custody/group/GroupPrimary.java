@@ -22,6 +22,7 @@ import dev.custody.group.io.DiskReader;
 import dev.custody.group.io.DiskWriter;
 import dev.custody.group.io.ReadQueue;
 import dev.custody.group.io.WriteBudget;
+import dev.custody.group.io.WriterRegistration;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.LagControl;
 import dev.custody.group.peer.WriteTimes;
@@ -61,6 +62,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final ShardServices shard;
     private final DiskReader reader;
     private final DiskWriter writer;
+    private final WriterRegistration registration;
     private final WriteBudget.Account writeAccount;
     private final GroupMirror mirror;
     private final LagControl lag;
@@ -92,6 +94,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         var otherGroups = new OtherGroups(context, shard.groups());
         this.writeAccount = shard.writeBudget().openAccount();
         this.reader = new DiskReader(context);
+        this.registration = new WriterRegistration(context, reader);
         this.servers = new ServerControl(context, shard.context().servers());
         this.mirror = new GroupMirror(
                 context,
@@ -255,7 +258,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         switch (request) {
             case GroupRequest.Write write -> writer.write(write, respond, retryLater);
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
-            case GroupRequest.DetachWriter detach -> log.runUnderLease(() -> writer.detachWriter(detach, respond));
+            case GroupRequest.DetachWriter detach ->
+                log.runUnderLease(() -> registration.detachWriter(detach, respond));
             case GroupRequest.Attach attach -> log.runUnderLease(() -> attachDisk(attach, respond, retryLater));
             case GroupRequest.AwaitAdmission admission ->
                 log.runUnderLease(() -> writer.awaitAdmission(admission, respond, retryLater));
@@ -306,12 +310,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             retryLater.run();
             return;
         }
-        GroupReply.Attached reply = reader.attach(request);
-        if (reply.error() == null && request.unguardedWriter() != null) {
-            writer.registerWriter(request.unguardedWriter(), reply, respond);
-        } else {
-            respond.accept(reply);
-        }
+        registration.attachDisk(request, respond, () -> attachDisk(request, respond, retryLater));
     }
 
     private void sendDescription(Consumer<GroupReply> respond, Supplier<GroupReply> buildReply) {

@@ -26,6 +26,10 @@ public enum JobAction {
     @Wire(7)
     @Stored("RESUME_MIRROR")
     RESUME_MIRROR,
+    /** Removes the entries of NBD clients that, by the operator's confirmation, will not reconnect. */
+    @Wire(30)
+    @Stored("CLEAR_ATTACHMENTS")
+    CLEAR_ATTACHMENTS,
     /** Erases the group's disks in both regions. Its backups stay. */
     @Wire(8)
     @Stored("DELETE_GROUP")

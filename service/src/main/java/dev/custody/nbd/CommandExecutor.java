@@ -87,7 +87,7 @@ final class CommandExecutor {
         }
         boolean needsSpace = request.command() == Protocol.CMD_WRITE || request.command() == Protocol.CMD_WRITE_ZEROES;
         int errorCode = switch (error) {
-            case READ_ONLY -> Protocol.EPERM;
+            case READ_ONLY, STALE_CLIENTS -> Protocol.EPERM;
             case OUT_OF_RANGE -> needsSpace ? Protocol.ENOSPC : Protocol.EINVAL;
             case NO_SPACE -> Protocol.ENOSPC;
             case NOT_ACTIVE, WRITER_FENCED, NOT_OWNER, STALE_ATTACHMENT -> Protocol.ESHUTDOWN;
@@ -95,7 +95,17 @@ final class CommandExecutor {
         };
         String message = "%s: offset=%s, length=%d, disk size=%d"
                 .formatted(error, Long.toUnsignedString(request.offset()), request.length(), disk.getSizeBytes());
-        return encodeError(request, errorCode, message);
+        return encodeError(request, errorCode, message + describeRemedy(error));
+    }
+
+    private static String describeRemedy(DiskError error) {
+        return switch (error) {
+            case STALE_CLIENTS ->
+                ". A client from before the disk's content was replaced may remain. Next: stop the clients that `custody group show GROUP` names, and run `custody attachment clear GROUP`";
+            case NOT_OWNER ->
+                ". Only the server instance that owns the disk may write. Next: custody attachment list GROUP";
+            default -> "";
+        };
     }
 
     private ByteBuf encodeError(Request request, int errorCode, String message) {

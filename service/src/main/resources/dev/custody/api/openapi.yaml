@@ -618,7 +618,7 @@ components:
              no_peer_copy, limit_exceeded, blocks_lost, copy_in_progress, clients_attached]
     JobAction:
       type: string
-      enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, delete_group, start_drill,
+      enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, clear_attachments, delete_group, start_drill,
              stop_drill, hold_backup, unhold_backup, delete_backup, copy_backup, restore_in_place, restore_as_group,
              keep_branch, create_backup]
     JobTarget:
@@ -951,6 +951,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         running_servers: {type: array, items: {type: string}}
         servers_not_running: {type: array, items: {$ref: '#/components/schemas/ServerCondition'}}
+        client_entries: {oneOf: [{$ref: '#/components/schemas/ClientEntries'}, {type: 'null'}]}
         fork_time_millis: {type: [integer, 'null'], format: int64}
         last_write_time_millis:
           description: Null if there has been no write since the group was created or the region was last standby
@@ -978,6 +979,16 @@ components:
           description: When the peer took the newest complete snapshot of those; null without one
           type: [integer, 'null']
           format: int64
+    ClientEntries:
+      type: object
+      description: Names the NBD clients that may reconnect, up to five of each kind. The job `clear_attachments` removes their entries.
+      properties:
+        stale:
+          type: [string, 'null']
+          description: The clients from before the disks' content was replaced. `GROUP/DISK` refuses writes unless this is null.
+        current:
+          type: [string, 'null']
+          description: The clients of `GROUP/DISK` that have attached since then and not sent `NBD_CMD_DISC`.
     ServerCondition:
       description: Why a managed server of an active group is not confirmed as running
       type: object

@@ -17,8 +17,9 @@ class AttachmentRoutesTest {
     @Test
     void describesClientsAndNamesTheNodesThatDidNotAnswer() {
         api.createGroups("orders");
-        var server = new AttachedClient("orders", "data", 3L, null, true, "local");
-        var reader = new AttachedClient("orders", "data", null, "orders.e1-0000002a", false, "192.0.2.7:4711");
+        var server = new AttachedClient("orders", "data", "orders/data@3", true, true, "local", null);
+        var reader = new AttachedClient(
+                "orders", "data", "backup:orders.e1-0000002a/data", false, false, "192.0.2.7:4711", null);
         api.attachments = new RegionAttachments(
                 List.of(new RegionAttachments.Entry("north-2", reader), new RegionAttachments.Entry("north-1", server)),
                 List.of("north-3"));

@@ -14,6 +14,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DriverType;
@@ -123,6 +124,7 @@ final class FakeRegion implements Region, GroupClient {
                 group.remainingBytes,
                 List.of(),
                 List.of(),
+                ClientEntries.NONE,
                 group.backups.size(),
                 0,
                 group.deleted,

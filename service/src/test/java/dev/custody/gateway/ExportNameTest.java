@@ -22,6 +22,14 @@ final class ExportNameTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"read-only:orders/data,,, true", "read-only:orders/data@3, 3,, true", "orders/data@3/17, 3, 17, false"})
+    void parsesReadOnlyPrefixAndInstanceNumber(String text, Long epoch, Long instanceNumber, boolean isReadOnly) {
+        assertThat(ExportName.parseName(text))
+                .isEqualTo(new ExportName("orders", "data", epoch, null, null, instanceNumber, isReadOnly))
+                .hasToString(text);
+    }
+
+    @ParameterizedTest
     @ValueSource(
             strings = {
                 "",
@@ -35,6 +43,9 @@ final class ExportNameTest {
                 "orders/data@1@2",
                 "orders/data@99999999999999999999",
                 "orders/data\n",
+                "read-only:orders/data@1/2",
+                "read-only:read-only:orders/data",
+                "orders/data@1/-2",
                 "backup:/data",
                 "backup:orders/data",
                 "backup:orders.e1-00/data@1",

@@ -6,6 +6,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
@@ -165,7 +166,7 @@ public final class InMemoryGroup {
         if (attach.unguardedWriter() != null) {
             unguardedWriterIds.add(attach.unguardedWriter().connectionId());
         }
-        var server = attach.epoch() == null ? null : new Attachment.ServerIdentity(null);
+        var server = attach.epoch() == null ? null : new Attachment.ServerIdentity(null, null);
         var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0);
         return new GroupReply.Attached(null, "", attachment, sessionId);
     }
@@ -275,6 +276,7 @@ public final class InMemoryGroup {
                 0,
                 List.of(),
                 List.of(),
+                ClientEntries.NONE,
                 1,
                 0,
                 false,

@@ -279,6 +279,7 @@ final class BranchSpaceTest {
         ModelDisk largeDisk = splitDuringCut();
         setFreeBytes(BRANCH_BYTES);
         pair.link.healPartitions();
+        largeDisk.close();
         String largeId = standDownSouth();
         pair.awaitMirrored();
         pair.runJob(south, JobAction.TAKEOVER);

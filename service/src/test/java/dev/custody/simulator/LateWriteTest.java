@@ -150,6 +150,13 @@ final class LateWriteTest {
         assertThat(recovery).isCompletedWithValue(true);
         pair.restartRegion(pair.north, _ -> {});
         var current = new Connection(1);
+        var server = new ModelDisk(pair.north, ExportName.parseName("orders/data@1"), new byte[0]);
+        assertThat(server.tryWrite())
+                .as("a server that reconnects with its epoch")
+                .isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(current.writeByte(2)).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(pair.north.clearAttachments(PairFixture.GROUP_NAME).message())
+                .contains("before the recovery");
         assertThat(current.writeByte(2)).isNull();
         GroupReply.Attached recovered = pair.north.awaitReply(PairFixture.GROUP_NAME, attach);
         assertThat(recovered.attachment().logIndex()).isLessThan(abandoned.logIndex());
@@ -162,5 +169,7 @@ final class LateWriteTest {
                 .isEqualTo(DiskError.WRITER_FENCED);
         assertThat(current.readByte()).isEqualTo(2);
         assertThat(current.writeByte(3)).isNull();
+        assertThat(new ModelDisk(pair.north, ExportName.parseName("orders/data@1"), new byte[0]).tryWrite())
+                .isNull();
     }
 }

@@ -124,6 +124,7 @@ final class LostBackupBlockTest {
 
     @Test
     void restoresInPlaceAndMirrorsLostBlocksAsUnreadable() {
+        fixture.survivor.close();
         completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
         pair.awaitMirrored();
         damageBlocks(north.region().listNodes());

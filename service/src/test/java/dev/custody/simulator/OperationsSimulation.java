@@ -71,8 +71,22 @@ final class OperationsSimulation implements SeededRun {
     @Override
     public void run() {
         createGroupWithBackup();
+        List<StaleClient> staleClients = sites.stream()
+                .flatMap(site -> site.clients().keySet().stream().map(groupName -> new StaleClient(site, groupName)))
+                .toList();
         Administrator administrator = runRandomOperations();
+        staleClients.forEach(StaleClient::stopClient);
         settleJobs();
+        if (staleClients.stream().anyMatch(StaleClient::hasRefusedWrite)) {
+            completedActions.add("REFUSED_STALE_WRITE");
+        }
+        if (sites.stream()
+                .flatMap(site -> site.operator().listJobs().stream())
+                .anyMatch(job -> RegionRecord.getAction(job) != JobAction.FAILOVER
+                        && RegionRecord.getResult(job).reason() == RefusalReason.CLIENTS_ATTACHED)) {
+            completedActions.add("REFUSED_NAME_REUSE");
+        }
+        staleClients.forEach(StaleClient::clearEntries);
         sites.forEach(site -> site.operator().checkServersStarted());
         checkGroups();
         administrator.checkPredictions();

@@ -128,6 +128,7 @@ final class PeerBranchTest {
 
     @Test
     void recoversFromAdoptedSnapshotWhenSurvivorIsLost() {
+        split.northDisk.close();
         split.mirrorBranches();
         split.maxBlockCount = 0;
         String backupId = split.standDown(north);

@@ -96,11 +96,7 @@ final class RandomOperations {
     void submitJob(Site site, String groupName, JobAction action) {
         Status status = findStatus(site, groupName);
         if (status != null) {
-            site.operator()
-                    .submitJob(
-                            action,
-                            action == JobAction.START_DRILL || (action == JobAction.TAKEOVER && random.nextBoolean()),
-                            status);
+            site.operator().submitJob(action, action == JobAction.TAKEOVER && random.nextBoolean(), status);
         }
     }
 
@@ -150,7 +146,7 @@ final class RandomOperations {
         if (status != null && status.deleted()) {
             deployment.record(
                     "create %s again in %s".formatted(spec.name(), site.region().getName()));
-            site.tryCall(spec.name(), new GroupRequest.ApplySpec(spec, false, null, true));
+            site.tryCall(spec.name(), new GroupRequest.ApplySpec(spec, false));
         }
     }
 
@@ -170,7 +166,7 @@ final class RandomOperations {
             var target = new JobTarget(
                     restoresFork ? forkId : backup.id(), action == JobAction.RESTORE_AS_GROUP ? newGroup : null, false);
             submitBackupJob(
-                    site, new JobParameters(action, BackupFixture.checksClients(action), groupName, target), detail);
+                    site, new JobParameters(action, action == JobAction.RESTORE_IN_PLACE, groupName, target), detail);
             deployment.runUpTo(50);
         }
     }

@@ -106,6 +106,7 @@ final class RestoreTest {
         runJob(south, GROUP_NAME, JobAction.RELEASE, JobTarget.NONE);
         runJob(north, GROUP_NAME, JobAction.TAKEOVER, JobTarget.NONE);
         pair.awaitMirrored(north, GROUP_NAME);
+        north.clearAttachments(GROUP_NAME);
         ModelDisk replaced = new ModelDisk(north, GROUP_NAME, null, survivor.copyContent());
         replaced.writeRandomRanges(10);
 
@@ -113,6 +114,7 @@ final class RestoreTest {
         CommandResult result = runJob(north, GROUP_NAME, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(backupId));
 
         assertThat(replaced.tryWrite()).isEqualTo(DiskError.NOT_ACTIVE);
+        north.clearAttachments(GROUP_NAME);
         ModelDisk restored = new ModelDisk(north, GROUP_NAME, null, backupContent);
         runJob(north, GROUP_NAME, JobAction.DELETE_BACKUP, JobTarget.selectBackup(backupId));
         exerciseDisk(north, restored);

@@ -76,6 +76,7 @@ final class SecondSplitTest {
     private byte[] writeBlockInNorth(int offset) {
         var disk = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
         disk.writeDenseRange(offset, Blocks.BLOCK_BYTES);
+        disk.close();
         pair.scheduler.runFor(MIRROR_DURATION);
         return disk.copyContent();
     }

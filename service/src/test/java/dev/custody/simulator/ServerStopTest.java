@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.gateway.ExportName;
+import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
@@ -75,6 +76,14 @@ class ServerStopTest {
         pair.scheduler.runFor(Duration.ofSeconds(25));
 
         assertThat(host.listAdoptedInstances()).isEmpty();
+    }
+
+    @Test
+    void refusesTheWriteOfAToolWhileAManagedServerOwnsTheDisk() {
+        startServer();
+
+        assertThat(new ModelDisk(north, GROUP_NAME, null, new byte[0]).tryWrite())
+                .isEqualTo(DiskError.NOT_OWNER);
     }
 
     @Test

@@ -75,7 +75,7 @@ class SimulationTest {
                 .toList();
 
         assertThat(actions)
-                .contains("PLANNED_RESYNC", "AUTOMATIC_TAKEOVER")
+                .contains("PLANNED_RESYNC", "AUTOMATIC_TAKEOVER", "REFUSED_STALE_WRITE", "REFUSED_NAME_REUSE")
                 .containsAll(Stream.of(JobAction.values()).map(JobAction::name).toList());
     }
 

@@ -157,6 +157,16 @@ record Site(
         return operator.getLatestResult();
     }
 
+    /** Confirms that the group's stale and disconnected clients have stopped. */
+    CommandResult clearAttachments(String groupName) {
+        CommandResult result;
+        do {
+            result = runJob(groupName, JobAction.CLEAR_ATTACHMENTS, false, JobTarget.NONE);
+        } while (result.reason() == RefusalReason.EPOCH_CHANGED);
+        assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
+        return result;
+    }
+
     void forceTakeover(String groupName) {
         while (awaitStatus(groupName).state() == CustodyState.STANDBY) {
             operator.submitJob(JobAction.TAKEOVER, true, awaitStatus(groupName));

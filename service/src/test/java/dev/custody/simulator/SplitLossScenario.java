@@ -142,7 +142,7 @@ final class SplitLossScenario {
     }
 
     private CommandResult runJob(JobAction action, JobTarget target) {
-        CommandResult result = remaining.runJob(groupName, action, BackupFixture.checksClients(action), target);
+        CommandResult result = remaining.runJob(groupName, action, action == JobAction.RESTORE_IN_PLACE, target);
         assertThat(result.outcome()).as("%s: %s", action, result).isEqualTo(Outcome.DONE);
         return result;
     }

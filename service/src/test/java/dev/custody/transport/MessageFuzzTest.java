@@ -139,7 +139,7 @@ final class MessageFuzzTest {
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.AwaitAdmission(new Attachment(0, 512, 0, null), true)),
                         new GroupMessage.ClientsAnswer(
-                                1, List.of(new AttachedClient("g", "data", 1L, null, false, "local"))),
+                                1, List.of(new AttachedClient("g", "data", "g/data", true, false, "local", 1L))),
                         new GroupMessage.Call(
                                 id,
                                 1,

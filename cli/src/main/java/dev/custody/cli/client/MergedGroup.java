@@ -1,6 +1,7 @@
 package dev.custody.cli.client;
 
 import dev.custody.api.model.GroupView;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
@@ -49,6 +50,7 @@ public record MergedGroup(
             List<String> inSyncReplicas,
             List<String> runningServers,
             List<ServerCondition> serversNotRunning,
+            ClientEntries clientEntries,
             @Nullable Long forkTimeMillis,
             @Nullable Long lastWriteTimeMillis,
             @Nullable Double peerBranchAgeSeconds,
@@ -170,6 +172,7 @@ public record MergedGroup(
                 view.inSyncReplicas(),
                 status.runningServers(),
                 status.serversNotRunning(),
+                Objects.requireNonNullElse(status.clientEntries(), ClientEntries.NONE),
                 status.forkTimeMillis(),
                 status.lastWriteTimeMillis(),
                 status.peerBranch() == null ? null : status.peerBranch().ageSeconds(),

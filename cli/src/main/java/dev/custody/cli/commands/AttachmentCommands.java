@@ -4,6 +4,6 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "attachment",
-        description = "See which NBD clients are connected.",
-        subcommands = AttachmentListCommand.class)
+        description = "See which NBD clients are connected, and clear the entries of those that have stopped.",
+        subcommands = {AttachmentListCommand.class, AttachmentClearCommand.class})
 final class AttachmentCommands {}

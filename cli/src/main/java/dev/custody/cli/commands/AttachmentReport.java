@@ -2,6 +2,7 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.AttachmentList;
 import dev.custody.cli.Table;
+import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,13 +10,18 @@ import java.util.stream.Stream;
 
 /** Both regions' NBD clients. The list is complete only if {@code unreachableRegions} and {@code unreachableNodes} are empty. */
 record AttachmentReport(
-        List<AttachmentList.Entry> attachments, List<String> unreachableRegions, List<String> unreachableNodes) {
-    static AttachmentReport mergeLists(RegionResponses<AttachmentList> lists, Predicate<String> isSelectedGroup) {
+        List<AttachmentList.Entry> attachments,
+        List<ClientEntryReport> clientEntries,
+        List<String> unreachableRegions,
+        List<String> unreachableNodes) {
+    static AttachmentReport mergeLists(
+            RegionResponses<AttachmentList> lists, Predicate<String> isSelectedGroup, List<MergedGroup> groups) {
         return new AttachmentReport(
                 lists.responses().values().stream()
                         .flatMap(list -> list.attachments().stream())
                         .filter(entry -> isSelectedGroup.test(entry.group()))
                         .toList(),
+                ClientEntryReport.listReports(groups),
                 List.copyOf(lists.failures().keySet()),
                 lists.responses().values().stream()
                         .flatMap(list -> list.unreachableNodes().stream())
@@ -26,6 +32,7 @@ record AttachmentReport(
     AttachmentReport addFailures(RegionResponses<?> earlierQuery) {
         return new AttachmentReport(
                 attachments,
+                clientEntries,
                 Stream.concat(earlierQuery.failures().keySet().stream(), unreachableRegions.stream())
                         .toList(),
                 unreachableNodes);
@@ -34,11 +41,11 @@ record AttachmentReport(
     String formatText() {
         List<String> unreachable = Stream.concat(unreachableRegions.stream(), unreachableNodes.stream())
                 .toList();
-        String rows = attachments.isEmpty() ? "" : formatRows();
+        String rows = (attachments.isEmpty() ? "" : formatRows()) + ClientEntryReport.formatReports(clientEntries);
         if (!unreachable.isEmpty()) {
             return rows + "the clients of %s are unknown: no answer\n".formatted(String.join(", ", unreachable));
         }
-        return attachments.isEmpty() ? "no client is attached\n" : rows;
+        return rows.isEmpty() ? "no client is attached\n" : rows;
     }
 
     private String formatRows() {

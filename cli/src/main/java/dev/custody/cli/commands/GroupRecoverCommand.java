@@ -90,6 +90,12 @@ final class GroupRecoverCommand extends MaintenanceCommand {
             boolean planned = view.dryRun() && result.outcome() == Outcome.DONE;
             table.addRow(result.group(), planned ? "planned" : Formats.formatEnum(result.outcome()), result.message());
         }
-        return table.formatRows();
+        boolean risksDataLoss =
+                view.results().stream().anyMatch(result -> result.outcome() == Outcome.DONE && result.risksDataLoss());
+        return table.formatRows()
+                + (risksDataLoss
+                        ? "Unmanaged clients cannot write to a group that may have lost writes. After the recovery, stop them and run: custody attachment clear GROUPS --region "
+                                + regionName
+                        : "");
     }
 }

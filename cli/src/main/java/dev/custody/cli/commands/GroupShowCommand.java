@@ -60,23 +60,26 @@ final class GroupShowCommand extends ClusterCommand {
         Map<String, Map<String, Long>> backupStoredBytes = new LinkedHashMap<>();
         details.responses()
                 .forEach((regionName, detail) -> backupStoredBytes.put(regionName, detail.backupStoredBytes()));
+        MergedGroup group = MergedGroup.mergeViews(groupReference.name, views);
         Document document = new Document(
-                MergedGroup.mergeViews(groupReference.name, views),
+                group,
                 findNewestSpec(details.responses().values()),
                 MergedBackup.mergeViews(details.responses().values().stream()
                         .flatMap(detail -> detail.backups().stream())
                         .toList()),
                 backupStoredBytes,
-                listAttachments(cluster, details));
+                listAttachments(cluster, details, group));
         output.printResult(document, () -> formatText(document, details.responses()));
         return ExitCode.DONE;
     }
 
-    private AttachmentReport listAttachments(ClusterClient cluster, RegionResponses<GroupDetail> details) {
+    private AttachmentReport listAttachments(
+            ClusterClient cluster, RegionResponses<GroupDetail> details, MergedGroup group) {
         return AttachmentReport.mergeLists(
                         reportFailures(cluster.restrictToAnsweredRegions(details)
                                 .queryRegions(region -> region.listAttachments(groupReference.name))),
-                        _ -> true)
+                        _ -> true,
+                        List.of(group))
                 .addFailures(details);
     }
 

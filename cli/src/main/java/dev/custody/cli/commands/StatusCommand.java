@@ -30,6 +30,7 @@ final class StatusCommand extends ClusterCommand {
             List<String> heldGroups,
             List<String> pacedGroups,
             Map<String, List<String>> suspendedGroups,
+            List<String> groupsWithStaleClients,
             List<SplitSummary> splitSides,
             Map<String, Long> storedBytes) {}
 
@@ -57,6 +58,7 @@ final class StatusCommand extends ClusterCommand {
                         WriteRestrictionReport.listNames(groups, WriteRestriction.HELD),
                         WriteRestrictionReport.listNames(groups, WriteRestriction.PACED),
                         WriteRestrictionReport.mapSuspendedNames(groups),
+                        ClientEntryReport.listStaleGroupNames(groups),
                         splitSides,
                         storedBytes),
                 () -> "%s%n%s%n%s"
@@ -68,6 +70,7 @@ final class StatusCommand extends ClusterCommand {
                                                 .collect(Collectors.joining())
                                         + WriteRestrictionReport.formatSuspensions(groups)
                                         + WriteRestrictionReport.formatLines(groups)
+                                        + ClientEntryReport.formatSummary(groups)
                                         + ServerProblem.formatProblems(serverProblems),
                                 suggestNextStep(statuses, groups)));
         return ExitCode.DONE;

@@ -12,6 +12,7 @@ import dev.custody.api.model.GroupView;
 import dev.custody.api.model.PlanRow;
 import dev.custody.cli.plan.PlanEstimate.Choice;
 import dev.custody.config.InvalidFileException;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import dev.custody.model.WriteRestriction;
@@ -184,6 +185,7 @@ final class PlanFileTest {
                 labels,
                 List.of("db"),
                 List.of(),
+                ClientEntries.NONE,
                 0L,
                 1_000L,
                 null,

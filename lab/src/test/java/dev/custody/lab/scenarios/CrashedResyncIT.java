@@ -145,6 +145,8 @@ class CrashedResyncIT {
         String standby = finishedJobs.isEmpty() ? SOUTH : NORTH;
         scenario.runUntilDone(standby, JobAction.TAKEOVER, groupNames, true);
         scenario.raiseEpochs(SOUTH, groupNames);
+        // The previous round's writers have stopped, but those whose node was killed could not send DISC.
+        scenario.runUntilDone(NORTH, JobAction.CLEAR_ATTACHMENTS, Scenario.listNames(models), false);
         REGIONS.forEach(region -> target.applyDefinition(region, targetUsesSplitMirroring));
         Scenario.runForEach(models, model -> {
             model.recordTakeover(standby);

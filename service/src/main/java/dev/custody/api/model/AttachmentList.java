@@ -11,7 +11,7 @@ public record AttachmentList(String region, List<Entry> attachments, List<String
     /**
      * One NBD connection.
      *
-     * @param writable false for a backup's disk
+     * @param writable false for a backup's disk and for {@code read-only:GROUP/DISK}
      * @param export the name that the client used, without a managed server's instance ID
      */
     public record Entry(

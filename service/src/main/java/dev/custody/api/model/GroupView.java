@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
@@ -34,6 +35,7 @@ public record GroupView(
      * @param peer the last record seen from the peer region
      * @param priority null, and {@code labels} empty, until the group's definition has reached this region
      * @param lastWriteTimeMillis null if there has been no write since the creation, or since the region was last standby
+     * @param clientEntries null from a release before 0.4.0
      * @param peerBranch null unless the group is split
      * @param deleted whether this side holds a deletion, and so has no disks; null from an earlier release
      */
@@ -56,6 +58,7 @@ public record GroupView(
             Map<String, String> labels,
             List<String> runningServers,
             List<ServerCondition> serversNotRunning,
+            @Nullable ClientEntries clientEntries,
             @Nullable Long forkTimeMillis,
             @Nullable Long lastWriteTimeMillis,
             @Nullable PeerBranchStatus peerBranch,

@@ -33,6 +33,7 @@ import dev.custody.model.RefusalReason;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -92,6 +93,7 @@ public final class GroupChanges {
                 runUnlessPeerReliesOnBackup(run, requireNonNull(backupId), () -> deleteBackup(run, backupId, target));
             case CREATE_BACKUP -> createRecoveryPoint(run, target);
             case KEEP_BRANCH -> keepBranch(run);
+            case CLEAR_ATTACHMENTS -> clientCheck.clearAttachments(run);
             case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId), target.restoreRequestId());
             case RESTORE_IN_PLACE -> {
                 StoredBackup backup = getBackup(target);
@@ -339,9 +341,12 @@ public final class GroupChanges {
         runWithStoppedServers(run, check, unstoppedServers -> {
             UnaryOperator<Refusal> addStopEffects = refusal -> requireNonNull(servers.addStopEffects(run, refusal));
             Supplier<@Nullable Refusal> checkAfterStop = () -> servers.addStopEffects(run, check.get());
-            runWithoutUnmanagedClients(run, force, checkAfterStop, addStopEffects, () -> {
+            Consumer<Set<Long>> checkPeerAndRestore = closedIds -> {
+                if (!isAllowed(run, checkAfterStop)) {
+                    return;
+                }
                 if (!hasPeerAnswered || run.attempt().dryRun()) {
-                    logRestore(run, backup, unstoppedServers);
+                    logRestore(run, backup, unstoppedServers, closedIds);
                     return;
                 }
                 runningFinalPeerCheckCount++;
@@ -350,25 +355,33 @@ public final class GroupChanges {
                     if (isAllowed(run, checkAfterStop)
                             && isAllowed(
                                     run, () -> servers.addStopEffects(run, rules.checkRestoreAgainstPeer(report)))) {
-                        logRestore(run, backup, unstoppedServers);
+                        logRestore(run, backup, unstoppedServers, closedIds);
                     }
                 });
-            });
+            };
+            runWithoutUnmanagedClients(
+                    run,
+                    force,
+                    checkAfterStop,
+                    addStopEffects,
+                    () -> clientCheck.findClosedConnections(checkPeerAndRestore));
         });
     }
 
-    private void logRestore(AttemptRun run, StoredBackup backup, StopResult unstoppedServers) {
+    private void logRestore(
+            AttemptRun run, StoredBackup backup, StopResult unstoppedServers, Set<Long> closedConnectionIds) {
         String backupId = backup.label().id();
         RegionCustody custody = context.getProposed().getCustody();
         long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
         String newBackupId = generateBackupId(run);
+        if (!run.attempt().dryRun()) {
+            UnmanagedClientCheck.clearUnguardedWriters(context, closedConnectionIds);
+        }
         String message = "restored from backup %s at epoch %d".formatted(backupId, epoch)
                 + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
                 + BackupLosses.describeLosses(backup)
+                + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
                 + CommandResults.describeUnstopped(unstoppedServers);
-        if (!run.attempt().dryRun()) {
-            UnmanagedClientCheck.clearUnguardedWriters(context);
-        }
         run.finish(
                 new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
                 entry -> new GroupCommand.RestoreInPlace(

@@ -94,9 +94,8 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
     /** The result's {@code backupId} is set only if that backup holds writes of this region which the disks lack. */
     private CommandResult describeResult(long epoch) {
         String template = "active at epoch " + epoch + (getCustody().current().isStandby() ? describeSource() : "");
-        String writers = context.getProposed().describeUnguardedWriters();
-        if (getCustody().current().isStandby() && writers != null) {
-            template += "; " + UnmanagedClientCheck.describeUnguardedWriters(writers, "{local}");
+        if (getCustody().current().isStandby()) {
+            template += UnmanagedClientCheck.describeStaleWriters(context);
         }
         String backupId = findNewerBackupId();
         if (backupId != null) {

@@ -1,21 +1,30 @@
 package dev.custody.group.command;
 
 import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.Layout;
 import dev.custody.model.NameLists;
 import dev.custody.model.RefusalReason;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that no unmanaged client is attached to the group's live disks, or may return to them. After a restore in place, such a client could
- * reconnect and write its cached state onto the restored content.
+ * Checks that no unmanaged client is attached to the group's live disks, or may return to them, and clears the entries of those
+ * that have stopped. A planned replacement of the content is refused for such a client, because writes would be refused after it.
  */
 public final class UnmanagedClientCheck {
     private final PrimaryContext context;
@@ -39,13 +48,66 @@ public final class UnmanagedClientCheck {
 
     /** {@code callback} receives the refusal or null, unless this primary has stopped. Null holds only during the call. */
     void checkClients(Consumer<@Nullable Refusal> callback) {
+        queryGateways(attachments -> callback.accept(findRefusal(attachments)));
+    }
+
+    private void queryGateways(Consumer<RegionAttachments> callback) {
         runningCheckCount++;
         queries.startQuery(context.getGroupName(), attachments -> {
             runningCheckCount--;
             if (!context.isStopped()) {
-                callback.accept(findRefusal(attachments));
+                callback.accept(attachments);
             }
         });
+    }
+
+    /**
+     * Finds the entries that are not stale, and whose connections are known to be closed. An open connection must keep its
+     * entry, because its client would otherwise be unknown at the next replacement of the content.
+     */
+    void findClosedConnections(Consumer<Set<Long>> callback) {
+        Set<Long> connectionIds = new HashSet<>(context.getProposed().listCurrentConnectionIds());
+        if (connectionIds.isEmpty()) {
+            callback.accept(connectionIds);
+            return;
+        }
+        queryGateways(attachments -> {
+            attachments
+                    .entries()
+                    .forEach(entry -> connectionIds.remove(entry.client().connectionId()));
+            callback.accept(attachments.unreachableNodes().isEmpty() ? connectionIds : Set.of());
+        });
+    }
+
+    /** Carries out {@code attachment clear}. */
+    void clearAttachments(AttemptRun run) {
+        findClosedConnections(closedIds -> {
+            RegionCustody custody = context.getProposed().getCustody();
+            if (!run.answerIfClosed()
+                    && !run.refuseIfPresent(
+                            context.getRules().checkEpoch(custody, run.attempt().expectedEpoch()), null)) {
+                run.finish(
+                        CommandResults.createDone(
+                                describeClear(closedIds), custody.current().epoch()),
+                        entry -> createClear(context, entry, closedIds));
+            }
+        });
+    }
+
+    private String describeClear(Set<Long> closedIds) {
+        GroupState state = context.getProposed();
+        List<String> cleared = new ArrayList<>(
+                Stream.ofNullable(context.describeClientEntries().stale()).toList());
+        List<String> kept = new ArrayList<>();
+        for (long connectionId : state.listCurrentConnectionIds()) {
+            (closedIds.contains(connectionId) ? cleared : kept)
+                    .add(state.getUnguardedWriters().getDescription(connectionId));
+        }
+        String region = context.getRegions().localRegion();
+        return (cleared.isEmpty()
+                        ? "no stale or closed connection is known in " + region
+                        : "cleared in %s: %s".formatted(region, NameLists.abbreviateNames(cleared)))
+                + (kept.isEmpty() ? "" : "; may still be connected, and may write: " + NameLists.abbreviateNames(kept));
     }
 
     /** {@code region} is a placeholder of a message template. */
@@ -53,39 +115,57 @@ public final class UnmanagedClientCheck {
         return context.getRules()
                 .refuse(
                         RefusalReason.CLIENTS_ATTACHED,
-                        describeUnguardedWriters(writers, region)
-                                + ". Next: make sure that they have stopped, and repeat this command with --force and a new request ID");
+                        "clients of {group} in %s have not sent NBD_CMD_DISC, and could reconnect with stale data: %s"
+                                        .formatted(region, writers)
+                                + describeRemedy(region));
     }
 
-    static String describeUnguardedWriters(String writers, String region) {
-        return "clients that attached to {group} in %s without @EPOCH have not sent NBD_CMD_DISC, and could reconnect and write stale data: %s"
-                .formatted(region, writers);
-    }
-
-    /** Returns a clause for a result that names this region's unguarded writers, or an empty string. */
-    static String formatWarning(PrimaryContext context) {
-        String writers = context.getProposed().describeUnguardedWriters();
+    /** Returns a template's clause that names the clients which are stale after the result's change, or an empty string. */
+    static String describeStaleWriters(PrimaryContext context) {
+        String writers = context.describeClientEntries().describeAllClients();
         return writers == null
                 ? ""
-                : "; " + context.getRules().formatMessage(describeUnguardedWriters(writers, "{local}"));
+                : "; {group}/DISK refuses writes in {local}, because these clients could reconnect with stale data: "
+                        + writers + describeRemedy("{local}");
+    }
+
+    private static String describeRemedy(String region) {
+        return ". Next: make sure that they have stopped, and run custody attachment clear {group} --region " + region;
+    }
+
+    static String formatWarning(PrimaryContext context) {
+        return context.getRules().formatMessage(describeStaleWriters(context));
     }
 
     /** A name that was deleted keeps its clients, which would reconnect to the new group's disks. */
     static @Nullable Refusal checkCreation(PrimaryContext context, boolean force) {
-        String writers = context.getProposed().describeUnguardedWriters();
+        String writers = context.describeClientEntries().describeAllClients();
         return force || writers == null ? null : refuseUnguardedWriters(context, writers, "{local}");
     }
 
-    /** Call it before logging a change that {@code --force} has allowed despite the unguarded writers. */
+    /** Call it before logging a change that {@code --force} has allowed despite the entries of a standby or a deleted group. */
     static void clearUnguardedWriters(PrimaryContext context) {
-        if (context.getProposed().describeUnguardedWriters() != null) {
-            context.propose(new GroupCommand.ClearUnguardedWriters());
+        clearUnguardedWriters(context, Set.of());
+    }
+
+    /** {@code closedIds} is the result of {@link #findClosedConnections}. */
+    static void clearUnguardedWriters(PrimaryContext context, Set<Long> closedIds) {
+        if (context.describeClientEntries().describeAllClients() != null) {
+            context.propose(createClear(context, null, closedIds));
         }
+    }
+
+    private static GroupCommand createClear(
+            PrimaryContext context, RequestTable.@Nullable Entry request, Set<Long> closedIds) {
+        List<Long> keptIds = context.getProposed().listCurrentConnectionIds().stream()
+                .filter(id -> !closedIds.contains(id))
+                .toList();
+        return new GroupCommand.ClearUnguardedWriters(request, keptIds, context.getRecoveryTerm());
     }
 
     private @Nullable Refusal findRefusal(RegionAttachments attachments) {
         List<String> clients = attachments.entries().stream()
-                .filter(entry -> entry.client().backupId() == null && !isManaged(entry.client()))
+                .filter(entry -> entry.client().writable() && !isManaged(entry.client()))
                 .map(entry -> "%s (disk %s, through %s)"
                         .formatted(entry.client().address(), entry.client().diskName(), entry.node()))
                 .toList();
@@ -93,7 +173,7 @@ public final class UnmanagedClientCheck {
             return createRefusal("clients that Custody does not manage are attached to {group}: %s. Next: stop them"
                     .formatted(NameLists.abbreviateNames(clients)));
         }
-        String writers = context.getProposed().describeUnguardedWriters();
+        String writers = context.describeClientEntries().describeAllClients();
         if (attachments.unreachableNodes().isEmpty() && writers != null) {
             return refuseUnguardedWriters(context, writers, "{local}");
         }
@@ -107,7 +187,7 @@ public final class UnmanagedClientCheck {
     private boolean isManaged(AttachedClient client) {
         Layout layout = context.getCommitted().getChain().getLayout();
         return client.managed()
-                || (client.epoch() != null
+                || (client.connectionId() == null
                         && layout != null
                         && layout.spec().servers().stream()
                                 .filter(server -> server.driver() != null)

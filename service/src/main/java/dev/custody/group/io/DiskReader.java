@@ -107,7 +107,9 @@ public final class DiskReader {
                 disk.sizeBytes(),
                 custody.activeSinceEpoch(),
                 request.backupId(),
-                request.epoch() == null ? null : new Attachment.ServerIdentity(request.instanceId()),
+                request.epoch() == null
+                        ? null
+                        : new Attachment.ServerIdentity(request.instanceId(), request.instanceNumber()),
                 state.getLogIndex(),
                 context.getRecoveryTerm());
         if (request.instanceId() != null && state.getOwners().isFenced(attachment)) {

@@ -11,7 +11,6 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupReply.WriterOpened;
 import dev.custody.group.rpc.GroupReply.Written;
 import dev.custody.group.rpc.GroupRequest;
-import dev.custody.group.rpc.UnguardedWriter;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.WriterState;
@@ -65,27 +64,18 @@ public final class DiskWriter {
         if (error == null && state.getWriter(diskNumber).isStale(request.attachment(), request.gatewayId())) {
             error = DiskError.STALE_ATTACHMENT;
         }
+        // A gateway must be able to fence its own session, so that a refused write cannot take effect after a clear.
+        if (error == null
+                && !request.replacesFailedSession()
+                && state.getUnguardedWriters().refusesWrites(request.attachment())) {
+            error = DiskError.STALE_CLIENTS;
+        }
         if (error == null && state.getWriter(diskNumber).sessionId() == request.expectedSessionId()) {
             context.propose(new GroupCommand.ReplaceWriter(diskNumber, request.sessionId(), request.gatewayId(), true));
         }
         WriterState writer = state.getWriter(diskNumber);
         var reply = new WriterOpened(error, writer.sessionId(), state.getLogIndex(), writer.fenceIndex());
         context.publish(() -> respond.accept(reply));
-    }
-
-    /** Sends {@code reply} once the log lists {@code writer}. */
-    public void registerWriter(UnguardedWriter writer, GroupReply reply, Consumer<GroupReply> respond) {
-        if (!context.getProposed().getUnguardedWriters().containsWriter(writer.connectionId())) {
-            context.propose(new GroupCommand.AddUnguardedWriter(writer.connectionId(), writer.description()));
-        }
-        context.publish(() -> respond.accept(reply));
-    }
-
-    public void detachWriter(GroupRequest.DetachWriter request, Consumer<GroupReply> respond) {
-        if (context.getProposed().getUnguardedWriters().containsWriter(request.connectionId())) {
-            context.propose(new GroupCommand.RemoveUnguardedWriter(request.connectionId()));
-        }
-        context.publish(() -> respond.accept(new GroupReply.Acknowledged()));
     }
 
     /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing, or the budget is full. */
@@ -240,6 +230,9 @@ public final class DiskWriter {
         }
         if (writer.sessionId() != request.sessionId()) {
             return DiskError.WRITER_FENCED;
+        }
+        if (context.getProposed().getUnguardedWriters().refusesWrites(request.attachment())) {
+            return DiskError.STALE_CLIENTS;
         }
         return writer.isStale(request.attachment(), writer.gatewayId()) ? DiskError.STALE_ATTACHMENT : null;
     }

@@ -113,7 +113,9 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 mirror.getSender().describeBacklog(SuspensionControl.computeMaxEndAgeMillis(state)),
                 mirror.getChannel().listStalledReplicas(),
                 state.getCustody().current().isStandby()
-                        ? Stream.ofNullable(state.describeUnguardedWriters()).toList()
+                        ? Stream.ofNullable(state.describeClientEntries(context.getRecoveryTerm())
+                                        .stale())
+                                .toList()
                         : List.of(),
                 receiver.computeMaxFreeingDeltaBytes(),
                 new StateLimits(context).findHighUsage(),

@@ -13,6 +13,7 @@ import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionPair;
@@ -184,11 +185,20 @@ public final class PrimaryContext {
         return new UUID(getLoop().getRandom().nextLong(), getLoop().getRandom().nextLong());
     }
 
+    /** Describes the proposed state. */
+    public ClientEntries describeClientEntries() {
+        return proposed.describeClientEntries(getRecoveryTerm());
+    }
+
     public void propose(GroupCommand command) {
         propose(command, null);
     }
 
     public void propose(GroupCommand command, @Nullable BlockBatch blocks) {
+        // This is an entry of its own, so that the entries of releases up to 0.3.0 replay with their original effect.
+        if (proposed.isContentReplacedBy(command) && describeClientEntries().describeAllClients() != null) {
+            propose(new GroupCommand.MarkWritersStale());
+        }
         log.append(CommandCodec.encodeCommand(command), blocks);
         recordProposal(command, blocks);
     }

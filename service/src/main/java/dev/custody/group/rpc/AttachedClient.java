@@ -6,14 +6,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * An NBD connection that is attached to a disk, or waits for its attach.
  *
- * @param epoch that of {@code GROUP/DISK@EPOCH}, or null
- * @param backupId null for a live disk
+ * @param exportName without a managed server's instance ID
  * @param managed whether the export name identifies an instance of a managed server
+ * @param connectionId that of its {@link UnguardedWriter}; null if it cannot write, or its export name has an epoch
  */
 public record AttachedClient(
         @Wire(1) String groupName,
         @Wire(2) String diskName,
-        @Wire(3) @Nullable Long epoch,
-        @Wire(4) @Nullable String backupId,
+        @Wire(7) String exportName,
+        @Wire(8) boolean writable,
         @Wire(5) boolean managed,
-        @Wire(6) String address) {}
+        @Wire(6) String address,
+        @Wire(9) @Nullable Long connectionId) {}

@@ -21,8 +21,10 @@ public record Attachment(
         @Wire(5) @Nullable ServerIdentity server,
         @Wire(6) long logIndex,
         @Wire(7) long recoveryTerm) {
-    /** {@code instanceId} is null if the export name has none. */
-    public record ServerIdentity(@Wire(1) @Nullable UUID instanceId) {}
+    /** The export name has {@code instanceId} for a managed server, {@code instanceNumber} for an external one, or neither. */
+    public record ServerIdentity(
+            @Wire(1) @Nullable UUID instanceId,
+            @Wire(2) @Nullable Long instanceNumber) {}
 
     public Attachment(int diskNumber, long sizeBytes, long activeSinceEpoch, @Nullable String backupId) {
         this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0, 0);

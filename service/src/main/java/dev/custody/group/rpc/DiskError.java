@@ -32,7 +32,10 @@ public enum DiskError {
     /** Another gateway, or a newer connection of the same one, has written the disk since the attachment was granted. */
     @Wire(10)
     STALE_ATTACHMENT,
-    /** The attachment is a server's, and that server instance does not own the disk. */
+    /** A server instance other than the attachment's owns the disk, or the attachment's instance no longer does. */
     @Wire(11)
-    NOT_OWNER
+    NOT_OWNER,
+    /** A client from before the disk's content was replaced may remain, and would use the attachment's export name too. */
+    @Wire(12)
+    STALE_CLIENTS
 }

@@ -4,6 +4,7 @@ import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
@@ -70,6 +71,7 @@ public sealed interface GroupReply {
             @Wire(18) long remainingBytes,
             @Wire(19) List<String> runningServers,
             @Wire(26) List<ServerCondition> serversNotRunning,
+            @Wire(40) ClientEntries clientEntries,
             @Wire(20) int backupCount,
             @Wire(21) long requestRecordCount,
             @Wire(22) boolean deleted,

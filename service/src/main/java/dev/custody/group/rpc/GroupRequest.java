@@ -201,7 +201,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
     }
 
     /**
-     * Attaches to a live disk or, with {@code backupId}, a backup's. The first four components are the export name's.
+     * Attaches to a live disk or, with {@code backupId}, a backup's. The first five components are the export name's.
      *
      * @param unguardedWriter is logged before a successful reply, unless it is null
      * @param requiresDriver the client may be a managed instance without an ID, which must not share a disk with an external server
@@ -212,11 +212,12 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(2) @Nullable Long epoch,
             @Wire(3) @Nullable String backupId,
             @Wire(4) @Nullable UUID instanceId,
+            @Wire(7) @Nullable Long instanceNumber,
             @Wire(5) @Nullable UnguardedWriter unguardedWriter,
             @Wire(6) boolean requiresDriver)
             implements GroupRequest<GroupReply.Attached> {
         public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
-            this(diskName, epoch, backupId, null, null, false);
+            this(diskName, epoch, backupId, null, null, null, false);
         }
     }
 
@@ -230,8 +231,13 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(1) Attachment attachment,
             @Wire(2) long gatewayId,
             @Wire(3) long sessionId,
-            @Wire(4) long expectedSessionId)
-            implements GroupRequest<GroupReply.WriterOpened> {}
+            @Wire(4) long expectedSessionId,
+            @Wire(20) boolean replacesFailedSession)
+            implements GroupRequest<GroupReply.WriterOpened> {
+        public OpenWriter(Attachment attachment, long gatewayId, long sessionId, long expectedSessionId) {
+            this(attachment, gatewayId, sessionId, expectedSessionId, false);
+        }
+    }
 
     /**
      * Writes {@code data}, or {@code length} zeroes if it is null, atomically and at any alignment. A session's writes

@@ -64,6 +64,8 @@ public record AuditedChange(
                         "the copy of backup %s is %s, like its original"
                                 .formatted(hold.backupId(), hold.held() ? "held" : "not held"));
             case GroupCommand.StopInstances stop -> describeKills(stop.listKills(), stop.timeMillis());
+            case GroupCommand.ClearUnguardedWriters clear ->
+                clear.request() == null ? null : describeResult(clear.request());
             case GroupCommand.SetPaused pause -> describeResult(pause.request());
             case GroupCommand.ObservePeer observation ->
                 before.state() == after.state()
@@ -83,6 +85,7 @@ public record AuditedChange(
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,
+                    GroupCommand.ClaimDisk _,
                     GroupCommand.RemoveInstances _,
                     GroupCommand.UnguardedWriterCommand _,
                     GroupCommand.SetEnforcement _,

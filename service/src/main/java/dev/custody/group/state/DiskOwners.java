@@ -12,13 +12,15 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The instance of a managed server that owns each disk, which fences every other server from it. The table is emptied
+ * The server instance that owns each disk, which fences every other writer from it. The table is emptied
  * whenever the region becomes active anew, because the epoch then fences all earlier instances. The instances that may
  * be running, with or without disks, stay listed until their hosts report otherwise.
  */
 public final class DiskOwners {
     /** No instance has this ID, so a host stops the instance whose disks it owns. */
     private static final UUID FENCED_INSTANCE_ID = new UUID(0, 0);
+
+    private static final Attachment.ServerIdentity NO_INSTANCE = new Attachment.ServerIdentity(null, null);
 
     /** One start of a managed server, on the node {@code host}. */
     public record Owner(
@@ -27,6 +29,10 @@ public final class DiskOwners {
 
     @Stored("owners")
     private final Map<Integer, Owner> owners = new TreeMap<>();
+
+    /** By disk number, the lowest instance number with which an external server may write. */
+    @Stored("instanceNumbers")
+    private final Map<Integer, Long> instanceNumbers = new TreeMap<>();
 
     /** By host and then by server name. */
     @Stored("instanceIds")
@@ -71,14 +77,20 @@ public final class DiskOwners {
         return ownersByName;
     }
 
-    /** A server without an instance ID may write only a disk without an owner. A tool is never fenced. */
+    /** An export name without an instance may write only a disk without an owner. */
     public boolean isFenced(Attachment attachment) {
-        Attachment.ServerIdentity server = attachment.server();
-        if (server == null) {
-            return false;
-        }
+        Attachment.ServerIdentity server = Objects.requireNonNullElse(attachment.server(), NO_INSTANCE);
         Owner owner = findOwner(attachment.diskNumber(), attachment.recoveryTerm());
-        return !Objects.equals(server.instanceId(), owner == null ? null : owner.instanceId());
+        if (owner != null) {
+            return !owner.instanceId().equals(server.instanceId());
+        }
+        return server.instanceId() != null
+                || !Objects.equals(server.instanceNumber(), instanceNumbers.get(attachment.diskNumber()));
+    }
+
+    /** Returns whether the external instance {@code instanceNumber} supersedes the disk's owner, or the disk has none. */
+    public boolean canClaimDisk(int diskNumber, long instanceNumber) {
+        return !owners.containsKey(diskNumber) && instanceNumber > instanceNumbers.getOrDefault(diskNumber, -1L);
     }
 
     /** An instance from before a recovery may have cached writes that the disk has lost, so it no longer owns the disk. */
@@ -91,6 +103,10 @@ public final class DiskOwners {
 
     void apply(long index, GroupCommand.AssignDisks command) {
         logIndex = index;
+        // The external instance must stay fenced when the disk loses its managed owner again.
+        command.diskNumbers().stream()
+                .filter(diskNumber -> command.owner() != null && !owners.containsKey(diskNumber))
+                .forEach(diskNumber -> instanceNumbers.computeIfPresent(diskNumber, (_, number) -> number + 1));
         command.diskNumbers().forEach(diskNumber -> owners.compute(diskNumber, (_, _) -> command.owner()));
         if (command.recoveryTerm() != 0) {
             command.diskNumbers().forEach(diskNumber -> recoveryTerms.put(diskNumber, command.recoveryTerm()));
@@ -102,6 +118,10 @@ public final class DiskOwners {
                     .computeIfAbsent(owner.host(), _ -> new TreeMap<>())
                     .put(command.serverName(), owner.instanceId());
         }
+    }
+
+    void claimDisk(GroupCommand.ClaimDisk claim) {
+        instanceNumbers.put(claim.diskNumber(), claim.instanceNumber());
     }
 
     void removeInstances(long index, GroupCommand.RemoveInstances command) {
@@ -120,6 +140,7 @@ public final class DiskOwners {
 
     void removeOwners() {
         owners.clear();
+        instanceNumbers.clear();
         killedServers.clear();
     }
 }

@@ -75,9 +75,29 @@ public sealed interface GroupCommand {
     @Stored("RemoveUnguardedWriter")
     record RemoveUnguardedWriter(@Stored("connectionId") long connectionId) implements UnguardedWriterCommand {}
 
-    /** An operator has overridden the writers with {@code --force}. */
+    /** Precedes an entry that replaces the disks' content, if any client is listed. */
+    @Stored("MarkWritersStale")
+    record MarkWritersStale() implements UnguardedWriterCommand {}
+
+    /**
+     * An operator has confirmed that the clients have stopped, except those of {@code keptConnectionIds}, which are not stale.
+     *
+     * @param request null if that was the {@code --force} of another command
+     * @param keptConnectionIds null in the entries of 0.3.0
+     * @param recoveryTerm the placement's
+     */
     @Stored("ClearUnguardedWriters")
-    record ClearUnguardedWriters() implements UnguardedWriterCommand {}
+    record ClearUnguardedWriters(
+            @Stored("request") RequestTable.@Nullable Entry request,
+            @Stored("keptConnectionIds") @Nullable List<Long> keptConnectionIds,
+            @Stored("recoveryTerm") long recoveryTerm)
+            implements UnguardedWriterCommand {}
+
+    /** Makes an external server's instance the disk's owner, which fences every other writer. */
+    @Stored("ClaimDisk")
+    record ClaimDisk(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("instanceNumber") long instanceNumber) implements GroupCommand {}
 
     /** Adds or replaces entries of {@link ServerStops}. It never replaces that of a killed instance. */
     @Stored("StopInstances")

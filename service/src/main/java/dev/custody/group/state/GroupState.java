@@ -13,6 +13,7 @@ import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Cbor;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
@@ -268,9 +269,31 @@ public final class GroupState {
         return unguardedWriters;
     }
 
-    /** Names the clients that could reconnect to {@code GROUP/DISK} in this region. Returns null if there are none. */
-    public @Nullable String describeUnguardedWriters() {
-        return unguardedWriters.describeWriters(writers.keySet(), chain.getLayout());
+    /** Names the clients that could reconnect in this region. {@code recoveryTerm} is the placement's. */
+    public ClientEntries describeClientEntries(long recoveryTerm) {
+        List<String> stale = unguardedWriters.listStaleWriters(recoveryTerm);
+        List<String> current = unguardedWriters.listCurrentWriters(writers.keySet(), chain.getLayout());
+        return retainsServedContent()
+                ? ClientEntries.abbreviateLists(stale, current)
+                : ClientEntries.abbreviateLists(
+                        Stream.concat(stale.stream(), current.stream()).toList(), List.of());
+    }
+
+    /** Lists the connections to {@code GROUP/DISK} that have attached to the disks' present content. */
+    public List<Long> listCurrentConnectionIds() {
+        return retainsServedContent() ? unguardedWriters.listCurrentConnectionIds() : List.of();
+    }
+
+    /** Returns whether the region serves other content after {@code command} than it last served. */
+    public boolean isContentReplacedBy(GroupCommand command) {
+        return command instanceof GroupCommand.Create
+                || command instanceof GroupCommand.CreateClone
+                || command instanceof GroupCommand.RestoreInPlace
+                || (command instanceof GroupCommand.TakeOver && !retainsServedContent());
+    }
+
+    private boolean retainsServedContent() {
+        return !custody.current().isStandby() && !isDeleted();
     }
 
     public ServerStops getServerStops() {
@@ -414,7 +437,9 @@ public final class GroupState {
                     unguardedWriters.recordTrackedSession(diskNumber);
                 }
             }
-            case GroupCommand.UnguardedWriterCommand writerCommand -> unguardedWriters.apply(writerCommand);
+            case GroupCommand.UnguardedWriterCommand writerCommand ->
+                unguardedWriters.apply(writerCommand, requests, writers.keySet(), chain.getLayout());
+            case GroupCommand.ClaimDisk claim -> owners.claimDisk(claim);
             case GroupCommand.AssignDisks assignment -> {
                 owners.apply(index, assignment);
                 serverStops.removePredecessor(assignment);

@@ -1,7 +1,10 @@
 package dev.custody.group.state;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.custody.group.rpc.Attachment;
 import dev.custody.mirror.Layout;
-import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Stored;
 import java.util.ArrayList;
@@ -10,14 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that have attached to {@code GROUP/DISK}, and whose clients have not sent DISC. Such a client may
  * reconnect at any time, also after a restart of its node, and write its cached state onto whatever the disk then holds.
+ * Its entry becomes stale when the disks' content is replaced, and {@code GROUP/DISK} refuses writes while one is.
  */
 public final class UnguardedWriters {
     private static final int MAX_WRITER_COUNT = 1024;
+    private static final String DROPPED_WRITERS = "clients beyond the newest " + MAX_WRITER_COUNT;
 
     /** By connection ID, oldest first. */
     @Stored("descriptions")
@@ -31,20 +37,77 @@ public final class UnguardedWriters {
     @Stored("trackedDiskNumbers")
     private final Set<Integer> trackedDiskNumbers = new TreeSet<>();
 
-    /** Whether an operator has confirmed with {@code --force} that all clients, those unknown ones included, have stopped. */
+    /** Whether an operator has confirmed that those unknown clients have stopped. */
     @Stored("isCleared")
     private boolean isCleared;
+
+    @Stored("staleConnectionIds")
+    private final Set<Long> staleConnectionIds = new TreeSet<>();
+
+    /** Describes the stale clients whose connections are unknown. */
+    @Stored("staleUnknownWriters")
+    private final Set<String> staleUnknownWriters = new TreeSet<>();
+
+    /** The placement's recovery term when an operator last cleared the entries. */
+    @Stored("clearedRecoveryTerm")
+    private long clearedRecoveryTerm;
+
+    public String getDescription(long connectionId) {
+        return requireNonNull(descriptions.get(connectionId));
+    }
 
     public boolean containsWriter(long connectionId) {
         return descriptions.containsKey(connectionId);
     }
 
-    /** Returns null if no client may reconnect. {@code writtenDiskNumbers} are the disks that have had a writer session. */
-    @Nullable
-    String describeWriters(Set<Integer> writtenDiskNumbers, @Nullable Layout layout) {
-        List<String> result = new ArrayList<>(descriptions.values());
+    /** Returns whether a client that has cached other content could use the export name of {@code attachment}. */
+    public boolean refusesWrites(Attachment attachment) {
+        Attachment.ServerIdentity server = attachment.server();
+        if (server == null) {
+            return !staleConnectionIds.isEmpty()
+                    || !staleUnknownWriters.isEmpty()
+                    || isRecoveryUncleared(attachment.recoveryTerm());
+        }
+        return server.instanceId() == null && isRecoveryUncleared(attachment.recoveryTerm());
+    }
+
+    /** A recovery that loses entries keeps the epoch, and may lose the entries of clients too. */
+    private boolean isRecoveryUncleared(long recoveryTerm) {
+        return recoveryTerm > clearedRecoveryTerm;
+    }
+
+    List<Long> listCurrentConnectionIds() {
+        return descriptions.keySet().stream()
+                .filter(id -> !staleConnectionIds.contains(id))
+                .toList();
+    }
+
+    List<String> listStaleWriters(long recoveryTerm) {
+        List<String> result = new ArrayList<>();
+        if (isRecoveryUncleared(recoveryTerm)) {
+            result.add("any unmanaged client from before the recovery with data loss, also with @EPOCH");
+        }
+        descriptions.keySet().stream()
+                .filter(staleConnectionIds::contains)
+                .map(descriptions::get)
+                .forEach(result::add);
+        result.addAll(staleUnknownWriters);
+        return result;
+    }
+
+    /** {@code writtenDiskNumbers} are the disks that have had a writer session. */
+    List<String> listCurrentWriters(Set<Integer> writtenDiskNumbers, @Nullable Layout layout) {
+        return Stream.concat(
+                        listCurrentConnectionIds().stream().map(descriptions::get),
+                        listUnknownWriters(writtenDiskNumbers, layout).stream()
+                                .filter(writer -> !staleUnknownWriters.contains(writer)))
+                .toList();
+    }
+
+    private List<String> listUnknownWriters(Set<Integer> writtenDiskNumbers, @Nullable Layout layout) {
+        List<String> result = new ArrayList<>();
         if (isIncomplete) {
-            result.add("clients beyond the newest " + MAX_WRITER_COUNT);
+            result.add(DROPPED_WRITERS);
         }
         if (!isCleared
                 && writtenDiskNumbers.stream()
@@ -52,7 +115,7 @@ public final class UnguardedWriters {
                                 !trackedDiskNumbers.contains(diskNumber) && !isExempt(diskNumber, layout))) {
             result.add("any client from before the upgrade to 0.3.0");
         }
-        return result.isEmpty() ? null : NameLists.abbreviateNames(result);
+        return result;
     }
 
     /** A managed server has always had an epoch in its export name, and a drill's data is disposable. */
@@ -66,20 +129,46 @@ public final class UnguardedWriters {
         trackedDiskNumbers.add(diskNumber);
     }
 
-    void apply(GroupCommand.UnguardedWriterCommand command) {
+    void apply(
+            GroupCommand.UnguardedWriterCommand command,
+            RequestTable requests,
+            Set<Integer> writtenDiskNumbers,
+            @Nullable Layout layout) {
         switch (command) {
-            case GroupCommand.AddUnguardedWriter(long connectionId, String description) -> {
-                descriptions.put(connectionId, description);
-                if (descriptions.size() > MAX_WRITER_COUNT) {
-                    descriptions.remove(descriptions.keySet().iterator().next());
-                    isIncomplete = true;
-                }
+            case GroupCommand.AddUnguardedWriter(long connectionId, String description) ->
+                addWriter(connectionId, description);
+            case GroupCommand.RemoveUnguardedWriter(long connectionId) -> {
+                descriptions.remove(connectionId);
+                staleConnectionIds.remove(connectionId);
             }
-            case GroupCommand.RemoveUnguardedWriter(long connectionId) -> descriptions.remove(connectionId);
-            case GroupCommand.ClearUnguardedWriters _ -> {
-                descriptions.clear();
+            case GroupCommand.MarkWritersStale _ -> {
+                staleConnectionIds.addAll(descriptions.keySet());
+                staleUnknownWriters.addAll(listUnknownWriters(writtenDiskNumbers, layout));
+            }
+            case GroupCommand.ClearUnguardedWriters clear -> {
+                if (clear.request() != null) {
+                    requests.putEntry(clear.request());
+                }
+                descriptions
+                        .keySet()
+                        .retainAll(Set.copyOf(requireNonNullElse(clear.keptConnectionIds(), List.<Long>of())));
+                staleConnectionIds.clear();
+                staleUnknownWriters.clear();
+                clearedRecoveryTerm = clear.recoveryTerm();
                 isIncomplete = false;
                 isCleared = true;
+            }
+        }
+    }
+
+    private void addWriter(long connectionId, String description) {
+        descriptions.put(connectionId, description);
+        if (descriptions.size() > MAX_WRITER_COUNT) {
+            Long oldestId = descriptions.keySet().iterator().next();
+            descriptions.remove(oldestId);
+            isIncomplete = true;
+            if (staleConnectionIds.remove(oldestId)) {
+                staleUnknownWriters.add(DROPPED_WRITERS);
             }
         }
     }

@@ -6,6 +6,7 @@ import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.link.RateHistory;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Names;
@@ -130,6 +131,7 @@ final class ModelPrimaries implements GroupClient {
                         0,
                         List.of(),
                         List.of(),
+                        ClientEntries.NONE,
                         0,
                         0,
                         false,

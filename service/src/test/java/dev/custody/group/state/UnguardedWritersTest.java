@@ -29,32 +29,34 @@ final class UnguardedWritersTest {
     @Test
     void namesTheWriterOfAnEarlierReleaseUntilItsDiskHasAnotherSession() {
         applyCommand(new GroupCommand.ReplaceWriter(MANAGED_DISK_NUMBER, 1, 1, false));
-        assertThat(state.describeUnguardedWriters()).isNull();
+        assertThat(state.describeClientEntries(0).describeAllClients()).isNull();
 
         applyCommand(new GroupCommand.ReplaceWriter(EXTERNAL_DISK_NUMBER, 1, 1, false));
-        assertThat(GroupState.decode(state.encode()).describeUnguardedWriters()).contains("before the upgrade");
+        assertThat(GroupState.decode(state.encode()).describeClientEntries(0).describeAllClients())
+                .contains("before the upgrade");
 
         applyCommand(new GroupCommand.ReplaceWriter(EXTERNAL_DISK_NUMBER, 2, 1, true));
-        assertThat(GroupState.decode(state.encode()).describeUnguardedWriters()).isNull();
+        assertThat(GroupState.decode(state.encode()).describeClientEntries(0).describeAllClients())
+                .isNull();
     }
 
     @Test
     void forgetsTheWriterOfAnEarlierReleaseWhenCleared() {
         applyCommand(new GroupCommand.ReplaceWriter(EXTERNAL_DISK_NUMBER, 1, 1, false));
 
-        applyCommand(new GroupCommand.ClearUnguardedWriters());
+        applyCommand(new GroupCommand.ClearUnguardedWriters(null, null, 0));
 
-        assertThat(state.describeUnguardedWriters()).isNull();
+        assertThat(state.describeClientEntries(0).describeAllClients()).isNull();
     }
 
     @Test
     void namesNoClientAfterAThousandConcurrentOnesHaveClosed() {
         LongStream.range(0, 1000).forEach(id -> applyCommand(new GroupCommand.AddUnguardedWriter(id, "client")));
-        assertThat(state.describeUnguardedWriters()).endsWith("and 995 more");
+        assertThat(state.describeClientEntries(0).describeAllClients()).endsWith("and 995 more");
 
         LongStream.range(0, 1000).forEach(id -> applyCommand(new GroupCommand.RemoveUnguardedWriter(id)));
 
-        assertThat(state.describeUnguardedWriters()).isNull();
+        assertThat(state.describeClientEntries(0).describeAllClients()).isNull();
     }
 
     private void applyCommand(GroupCommand command) {

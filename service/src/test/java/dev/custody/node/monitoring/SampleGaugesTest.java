@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.NodeId;
 import dev.custody.model.PeerBranchStatus;
@@ -64,6 +65,7 @@ final class SampleGaugesTest {
                 0,
                 List.of(),
                 List.of(),
+                ClientEntries.NONE,
                 0,
                 0,
                 false,

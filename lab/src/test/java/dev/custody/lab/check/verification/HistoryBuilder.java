@@ -22,6 +22,7 @@ import dev.custody.lab.check.history.Interval;
 import dev.custody.lab.check.history.Write;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -143,6 +144,7 @@ final class HistoryBuilder {
                 Map.of(),
                 List.of(),
                 List.of(),
+                ClientEntries.NONE,
                 null,
                 null,
                 peerBranch,

@@ -1,0 +1,65 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.model.NameLists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link dev.custody.model.ClientEntries} of one group in one region. */
+record ClientEntryReport(
+        String group,
+        String region,
+        @Nullable String stale,
+        @Nullable String current) {
+    /** Omits the sides that have no entry. */
+    static List<ClientEntryReport> listReports(List<MergedGroup> groups) {
+        List<ClientEntryReport> reports = new ArrayList<>();
+        for (MergedGroup group : groups) {
+            group.regions().forEach((regionName, side) -> {
+                if (side != null && side.clientEntries().describeAllClients() != null) {
+                    reports.add(new ClientEntryReport(
+                            group.name(),
+                            regionName,
+                            side.clientEntries().stale(),
+                            side.clientEntries().current()));
+                }
+            });
+        }
+        return reports;
+    }
+
+    static List<String> listStaleGroupNames(List<MergedGroup> groups) {
+        return listReports(groups).stream()
+                .filter(report -> report.stale() != null)
+                .map(ClientEntryReport::group)
+                .distinct()
+                .toList();
+    }
+
+    static String formatSummary(List<MergedGroup> groups) {
+        List<String> names = listStaleGroupNames(groups);
+        return names.isEmpty()
+                ? ""
+                : "Stale clients may remain, so GROUP/DISK refuses writes in their region: %s%n"
+                                .formatted(NameLists.abbreviateNames(names))
+                        + "Stop those that `custody attachment list` names, and run: custody attachment clear GROUPS\n";
+    }
+
+    static String formatReports(List<ClientEntryReport> reports) {
+        return reports.stream().map(ClientEntryReport::formatLines).collect(Collectors.joining());
+    }
+
+    private String formatLines() {
+        String staleLines = stale == null
+                ? ""
+                : "%1$s/DISK refuses writes in %2$s because of stale clients: %3$s%n  Stop them, and run: custody attachment clear %1$s --region %2$s%n"
+                        .formatted(group, region, stale);
+        return staleLines
+                + (current == null
+                        ? ""
+                        : "Clients of %s in %s without @EPOCH, which are connected or may reconnect: %s%n"
+                                .formatted(group, region, current));
+    }
+}

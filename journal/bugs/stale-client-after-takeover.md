@@ -1,0 +1,56 @@
+# A stale client overwrote the survivor's data after `release` and `takeover`
+
+- **Found by** a model-run review, with `qemu-io` and `reconnect-delay` on a local cluster: 3 of 3 groups on `GROUP/DISK` lost a block, and one with `@1` did not.
+- **Symptom.** The client stayed attached in north through a stand-down. After `release` in south and `takeover` in north, its second write replaced
+  south's acknowledged block, which no backup held.
+- **Cause.** The [list of clients without an epoch](stale-guest-without-epoch.md) was consulted by commands, one at a time, and never by a write. A takeover must not wait,
+  so it only named the client. Automatic takeovers, reseeds and forced restores had the same gap.
+
+## The rule
+
+An entry is stale once the region serves other content than its client attached to. While one is stale, the primary refuses every write through `GROUP/DISK`.
+`PrimaryContext.propose` logs `MarkWritersStale` before any entry that replaces the content, so no command has to remember it.
+
+| Option | Result |
+|---|---|
+| Refuse the takeover | A disaster would wait for an operator, and an automatic takeover has none |
+| Store the epoch of the attach in each entry | Needs no log command, but a release that is taken back replaces nothing and would refuse writes. Stored entries have no epoch |
+| Mark the entries while applying `TakeOver` | A replica that replays an entry of 0.3.0 would differ from one whose checkpoint includes it |
+| Refuse the attach, or export it read-only | Reading is harmless, and QEMU opens for writing even to read |
+| Fix the right to write at the attach | Simpler, but a guest that was paused by `EPERM` could not continue after the clear |
+| Check at the write | Chosen. It costs three comparisons |
+
+An earlier fix had rejected this rule because it refuses new clients too. That is a delay, `@EPOCH` avoids it, and the alternative was lost data.
+
+## Decisions
+
+- **Planned commands still refuse.** Deleting `clients_attached` would remove code, but a failover would then stop the servers and leave their successors unable to write.
+- **Their `--force` still clears,** because that is its documented purpose. On a restore it also overrides open connections, whose clients are evidently running, so those now keep their entries.
+- **A clear keeps the entries of open connections.** The first design removed all entries, as `--force` did. A guest that starts, gets `EPERM` and is then let in by the
+  clear would have been unknown at the next failback. The primary therefore asks the gateways, and keeps every current entry if one does not answer.
+- **A refused write must not open a session,** which would make other gateways' attachments stale. But a gateway must still replace a session in which such a write
+  failed, or a delayed copy could succeed after the clear. Allowing any session of the last writing gateway did both, so `OpenWriter` now says which case it is.
+- **The refusal covers the group,** not one disk. Stored entries name their disk only in text, and a stale server usually has several.
+- **An owned disk accepts no other writer.** `GROUP/DISK` had been exempt, as the name for tools.
+
+## Instance numbers for external servers
+
+| Option | Result |
+|---|---|
+| A UUID, and the first attach owns the disk | A crashed server's successor needs a clear, after which the old one can reconnect first |
+| A UUID, and the newest attach owns the disk | Needs an unbounded list of fenced IDs, and a managed instance that lost its driver could claim the disk |
+| A number, and the highest owns the disk | Chosen: one number for each disk, and no operator |
+
+The claim is logged at the attach, which is answered only after it commits. Claiming at the first write would let the new instance cache blocks that the old one then changes.
+`NBD_OPT_INFO` claims nothing.
+
+## Tests
+
+`StaleClientsTest` has one case for each way to replace the content. `StaleClient` is the simulator's oracle under random operations and faults, and the history checker reports
+`NO_STALE_WRITE`. The planted bugs are `stale-client-may-write` and `takeover-marks-no-client-stale`.
+
+The commit that first checked creations had made the simulator and the checker force every clone and drill, so that neither reached that guard. Both now send them unforced again,
+keep a client attached across the deletion, and require the refusal. Directed tests of other features still force theirs.
+
+Five directed tests wrote to `GROUP/DISK` after a replacement while their own earlier connection was open, which is now refused. `BranchSpaceTest`, `LostBackupBlockTest`, `PeerBranchTest` and
+`SecondSplitTest` close that connection, and `RestoreTest` clears it. None of their assertions changed.

@@ -1,0 +1,184 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.gateway.ExportName;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.ClientEntries;
+import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client that attached before the disks' content was replaced must not write onto the new content. */
+final class StaleClientsTest {
+    private static final String EXPORT_NAME = GROUP_NAME + "/data";
+
+    private final PairFixture pair = new PairFixture();
+    private final Site north = pair.north;
+    private final Site south = pair.south;
+
+    enum Replacement {
+        RELEASE_AND_TAKEOVER,
+        FORCED_TAKEOVER,
+        AUTOMATIC_TAKEOVER,
+        TAKEOVER_AFTER_FAILOVER,
+        TAKEOVER_AFTER_RESEED,
+        FORCED_RESTORE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesWritesUntilTheEntryIsCleared(Replacement replacement) {
+        replaceContentUnderClient(replacement);
+        pair.restartRegion(north, _ -> {});
+
+        ModelDisk reconnected = attachDisk(EXPORT_NAME);
+        assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(reconnected.tryWriteZeroes(0, 1)).isEqualTo(DiskError.STALE_CLIENTS);
+        reconnected.checkAll();
+        assertThat(north.awaitStatus(GROUP_NAME).clientEntries().stale()).isEqualTo("local (disk data)");
+
+        north.clearAttachments(GROUP_NAME);
+
+        assertThat(reconnected.tryWrite()).isNull();
+    }
+
+    @Test
+    void acceptsWritesOnceTheStaleClientHasSentDisconnect() {
+        ModelDisk client = replaceContentUnderClient(Replacement.FORCED_TAKEOVER);
+        assertThat(north.operator().getLatestResult().message())
+                .contains("custody attachment clear orders --region north");
+
+        client.close();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusedWriteDoesNotDisturbAServerWithEpochOnTheSameGateway(boolean hasServerWritten) {
+        replaceContentUnderClient(Replacement.FORCED_TAKEOVER);
+        ModelDisk server = attachDisk(EXPORT_NAME + "@3");
+        if (hasServerWritten) {
+            assertThat(server.tryWrite()).isNull();
+        }
+
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+
+        assertThat(server.tryWrite()).isNull();
+    }
+
+    @Test
+    void acceptsWritesAfterAReleaseThatIsTakenBack() {
+        attachDisk(EXPORT_NAME);
+        pair.runJob(north, JobAction.RELEASE);
+        pair.runJob(north, JobAction.TAKEOVER);
+
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isNull();
+    }
+
+    @Test
+    void clearKeepsTheEntryOfAnOpenConnection() {
+        attachDisk(GROUP_NAME + "/log");
+        pair.restartRegion(north, _ -> {});
+        attachDisk(EXPORT_NAME);
+
+        assertThat(north.clearAttachments(GROUP_NAME).message())
+                .isEqualTo(
+                        "cleared in north: local (disk log); may still be connected, and may write: local (disk data)");
+
+        standDownNorth(JobAction.RESYNC);
+        north.forceTakeover(GROUP_NAME);
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void readOnlyExportFollowsWritesAndLeavesNoEntry() {
+        JobTarget backup = createBackup();
+        ModelDisk writer = attachDisk(EXPORT_NAME + "@3");
+        writer.writeDenseRange(0, 1);
+        writer.close();
+        var reader = new ModelDisk(north, ExportName.parseName("read-only:" + EXPORT_NAME), writer.copyContent());
+
+        assertThat(reader.tryWrite()).isEqualTo(DiskError.READ_ONLY);
+        reader.checkAll();
+        assertThat(north.awaitStatus(GROUP_NAME).clientEntries()).isEqualTo(ClientEntries.NONE);
+        assertThat(north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, false, backup)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void higherInstanceNumberFencesEveryOtherWriterFromItsAttach() {
+        ModelDisk first = attachDisk(EXPORT_NAME + "@1/7");
+        assertThat(first.tryWrite()).isNull();
+
+        attachDisk(EXPORT_NAME + "@1/8");
+
+        assertThat(first.tryWrite()).isEqualTo(DiskError.NOT_OWNER);
+        pair.restartRegion(north, _ -> {});
+        var reattach = new GroupRequest.Attach("data", 1L, null, null, 7L, null, false);
+        assertThat(north.awaitReply(GROUP_NAME, reattach).error()).isEqualTo(DiskError.NOT_OWNER);
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.NOT_OWNER);
+        assertThat(attachDisk(EXPORT_NAME + "@1").tryWrite()).isEqualTo(DiskError.NOT_OWNER);
+        assertThat(attachDisk(EXPORT_NAME + "@1/8").tryWrite()).isNull();
+    }
+
+    /** Returns the client, with north active again. */
+    private ModelDisk replaceContentUnderClient(Replacement replacement) {
+        JobTarget backup = replacement == Replacement.FORCED_RESTORE ? createBackup() : null;
+        ModelDisk client = attachDisk(EXPORT_NAME);
+        switch (replacement) {
+            case RELEASE_AND_TAKEOVER -> {
+                standDownNorth(JobAction.RESYNC);
+                completeJob(south, JobAction.RELEASE, JobTarget.NONE);
+                completeJob(north, JobAction.TAKEOVER, JobTarget.NONE);
+            }
+            case FORCED_TAKEOVER, TAKEOVER_AFTER_RESEED -> {
+                standDownNorth(replacement == Replacement.FORCED_TAKEOVER ? JobAction.RESYNC : JobAction.RESEED);
+                north.forceTakeover(GROUP_NAME);
+            }
+            case AUTOMATIC_TAKEOVER -> {
+                pair.enableAutomaticTakeover(Duration.ofSeconds(10));
+                standDownNorth(JobAction.RESYNC);
+                pair.scheduler.runFor(Duration.ofSeconds(10));
+                pair.cutLink();
+                pair.awaitStatus(north, status -> status.state() == CustodyState.ACTIVE);
+            }
+            case TAKEOVER_AFTER_FAILOVER -> {
+                completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+                north.forceTakeover(GROUP_NAME);
+            }
+            case FORCED_RESTORE -> completeJob(north, JobAction.RESTORE_IN_PLACE, backup);
+        }
+        return client;
+    }
+
+    private JobTarget createBackup() {
+        String backupId = standDownNorth(JobAction.RESYNC);
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+        pair.awaitMirrored();
+        return JobTarget.selectBackup(backupId);
+    }
+
+    private String standDownNorth(JobAction action) {
+        south.forceTakeover(GROUP_NAME);
+        String backupId = completeJob(north, action, JobTarget.NONE).backupId();
+        pair.awaitMirrored(south, GROUP_NAME);
+        return backupId;
+    }
+
+    private ModelDisk attachDisk(String exportName) {
+        return new ModelDisk(north, ExportName.parseName(exportName), new byte[1]);
+    }
+}
