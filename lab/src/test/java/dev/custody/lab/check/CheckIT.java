@@ -68,6 +68,9 @@ class CheckIT {
         List<Event> events = HistoryFile.readEvents(historyFile);
         assertThat(HistoryChecker.selectEvents(events, Event.CloneStep.class).findAny())
                 .isPresent();
+        assertThat(HistoryChecker.selectEvents(events, Event.StaleClientProbe.class)
+                        .findAny())
+                .isPresent();
         assertThat(HistoryChecker.selectEvents(events, Event.Resize.class).findAny())
                 .isPresent();
     }

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Resize.class),
     @JsonSubTypes.Type(Event.Reconnection.class),
     @JsonSubTypes.Type(Event.AttachedRestore.class),
+    @JsonSubTypes.Type(Event.StaleClientProbe.class),
     @JsonSubTypes.Type(Event.RemainingCopies.class),
     @JsonSubTypes.Type(Event.DeletedClone.class),
     @JsonSubTypes.Type(Event.FinalImage.class)
@@ -137,6 +138,17 @@ public sealed interface Event {
 
     /** A client kept a connection to {@code gateway} during {@code time}, which includes an unforced restore in place. */
     record AttachedRestore(String group, String gateway, Interval time, boolean restored) implements GroupEvent {}
+
+    /** A client attached to {@code GROUP/DISK} through {@code gateway}, and sent no DISC during {@code time}, which includes {@code step}. */
+    record StaleClientProbe(String group, String gateway, Interval time, Step step, boolean accepted)
+            implements GroupEvent {
+        /** What must be refused because of that client. */
+        public enum Step {
+            WRITE_AFTER_TAKEOVER,
+            WRITE_AFTER_FORCED_RESTORE,
+            UNFORCED_REUSE_OF_NAME
+        }
+    }
 
     /** The regions that listed a backup after both were asked at once to delete it with {@code require_peer_copy}. */
     record RemainingCopies(String group, String backupId, List<String> regions) implements GroupEvent {}

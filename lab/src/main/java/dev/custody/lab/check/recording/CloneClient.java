@@ -125,13 +125,36 @@ final class CloneClient {
     /** Returns null if the request is refused. */
     private @Nullable Clone createClone(String name, String region, JobAction action, JobTarget target)
             throws IOException {
-        finishClone();
-        GroupJobs.Request request = jobs.createRequest(region, action, target);
-        if (jobs.runToCompletion(request) != null) {
+        GroupJobs.Request request;
+        boolean isCreated;
+        String exportName = name + "/" + CellCodec.formatDiskName(0);
+        // The attach succeeds only if the current clone has the same name and region.
+        try (StaleClient client =
+                StaleClient.tryAttach(context, group, context.chooseGateway(region, random), exportName)) {
+            finishClone();
+            request = jobs.createRequest(region, action, target);
+            isCreated = jobs.runToCompletion(request) != null;
+            if (client != null) {
+                client.recordStep(Event.StaleClientProbe.Step.UNFORCED_REUSE_OF_NAME, isCreated);
+            }
+        }
+        if (isCreated || (jobs.wasRefusedForClients(request) && retryAfterClear(name, request))) {
             current = new Clone(name, region, request.requestId());
             remainingStepCount = 1 + random.nextInt(MAX_STEP_COUNT);
         }
         return current;
+    }
+
+    /** Returns whether the clone is created. A request that stayed refused for its clients could act at a later retry. */
+    private boolean retryAfterClear(String name, GroupJobs.Request request) throws IOException {
+        return RecordingContext.retryStep(() -> {
+            jobs.clearAttachments(name, request.region());
+            boolean isCreated = jobs.runToCompletion(request) != null;
+            if (jobs.wasRefusedForClients(request)) {
+                throw new IOException("clone=%s has clients after their entries were cleared".formatted(name));
+            }
+            return isCreated;
+        });
     }
 
     /** After a failure all the rounds are repeated, which leaves the same content. */

@@ -43,6 +43,7 @@ final class GroupJobs {
     private final Map<Request, JobView.Result> lastResults = new ConcurrentHashMap<>();
     private int cloneRequestCount;
     private int unforcedRestoreCount;
+    private int clearCount;
 
     GroupJobs(RecordingContext context, String group) {
         this.context = context;
@@ -53,11 +54,9 @@ final class GroupJobs {
         return addRequest(formatNextId(), region, action, force, JobTarget.NONE, null);
     }
 
-    /** A restore in place is forced, so that it races with the attached writers. So is a clone, whose name is reused. */
+    /** A restore in place is forced, so that it races with the attached writers. */
     Request createRequest(String region, JobAction action, JobTarget target) {
-        boolean force = action == JobAction.RESTORE_IN_PLACE
-                || action == JobAction.RESTORE_AS_GROUP
-                || action == JobAction.START_DRILL;
+        boolean force = action == JobAction.RESTORE_IN_PLACE;
         return addRequest(formatNextId(), region, action, force, target, null);
     }
 
@@ -155,6 +154,28 @@ final class GroupJobs {
         String requestId = group + ":clone:" + cloneRequestCount++;
         return awaitResults(
                 new Request(requestId, region, action, false, JobTarget.NONE, null, new AtomicInteger(1)), cloneName);
+    }
+
+    /** Clears the client entries of the group or of its clone. */
+    void clearAttachments(String groupName, String region) throws IOException {
+        if (groupName.equals(group)) {
+            // The request is not listed, so no retry can clear the entry of a later client.
+            runToCompletion(new Request(
+                    group + ":clear:" + clearCount++,
+                    region,
+                    JobAction.CLEAR_ATTACHMENTS,
+                    false,
+                    JobTarget.NONE,
+                    null,
+                    new AtomicInteger()));
+        } else {
+            runForClone(groupName, region, JobAction.CLEAR_ATTACHMENTS);
+        }
+    }
+
+    boolean wasRefusedForClients(Request request) {
+        JobView.Result result = lastResults.get(request);
+        return result != null && result.reason() == RefusalReason.CLIENTS_ATTACHED;
     }
 
     private String formatNextId() {

@@ -11,6 +11,7 @@ import dev.custody.api.model.JobView;
 import dev.custody.api.model.PlanRow;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.check.history.Event;
+import dev.custody.lab.check.history.Event.StaleClientProbe.Step;
 import dev.custody.lab.local.Polling;
 import dev.custody.lab.nbd.NbdClient;
 import dev.custody.model.CustodyState;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one group's random failovers, plans, restores, drills, resizes, pauses, and changes to its backups. */
 final class GroupOperations {
@@ -58,7 +60,7 @@ final class GroupOperations {
             applyPlan(anyRegion);
             return;
         }
-        switch (random.nextInt(16)) {
+        switch (random.nextInt(18)) {
             case 0, 1, 2 -> jobs.runRequest(newerRegion, JobAction.FAILOVER, false);
             case 3, 4 -> growDisk(isSplit ? anyRegion : newerRegion);
             case 5 -> pauseMirror(newerRegion);
@@ -66,6 +68,7 @@ final class GroupOperations {
             case 8, 9, 10 -> restoreInPlace(newerRegion);
             case 11, 12 -> useBackup(anyRegion, clone::restoreBackup);
             case 13 -> useBackup(anyRegion, this::copyAndDeleteRedundant);
+            case 16, 17 -> failBackWithStaleClient(newerRegion);
             default -> useBackup(anyRegion, this::holdAndDelete);
         }
     }
@@ -104,32 +107,47 @@ final class GroupOperations {
                 changeBackup(backup, JobAction.COPY_BACKUP);
             }
             restoreWhileAttached(region, backup);
-            runRestore(jobs.createRequest(
-                    region,
-                    JobAction.RESTORE_IN_PLACE,
-                    JobTarget.selectBackup(backup.id()).withUnreachablePeerAllowed(true)));
         });
     }
 
     private void restoreWhileAttached(String region, BackupView backup) throws IOException {
-        Gateway gateway = context.chooseGateway(region, random);
-        long startMicros = context.history.getNowMicros();
-        NbdClient connection;
-        try {
-            connection = connectGrowingDisk(gateway);
-        } catch (IOException _) {
-            // The node is down or paused, or the region is not active.
-            return;
+        try (StaleClient client = attachStaleClient(region)) {
+            if (client != null) {
+                boolean restored = runAndAwaitSession(jobs.createUnforcedRestore(region, backup.id()));
+                context.history.appendEvent(new Event.AttachedRestore(
+                        group,
+                        client.gateway().name(),
+                        context.history.getIntervalSince(client.startMicros()),
+                        restored));
+            }
+            JobTarget target = JobTarget.selectBackup(backup.id()).withUnreachablePeerAllowed(true);
+            if (runAndAwaitSession(jobs.createRequest(region, JobAction.RESTORE_IN_PLACE, target)) && client != null) {
+                client.reconnectAndWrite(context.chooseGateway(region, random), Step.WRITE_AFTER_FORCED_RESTORE);
+            }
         }
-        try (var _ = connection) {
-            boolean restored = runRestore(jobs.createUnforcedRestore(region, backup.id()));
-            context.history.appendEvent(new Event.AttachedRestore(
-                    group, gateway.name(), context.history.getIntervalSince(startMicros), restored));
-        }
+        jobs.clearAttachments(group, region);
     }
 
-    /** Returns whether the restore in place is done. */
-    private boolean runRestore(GroupJobs.Request request) throws IOException {
+    /** Stands {@code region} down and makes it active again, while one of its clients stays attached. */
+    private void failBackWithStaleClient(String region) throws IOException {
+        try (StaleClient client = attachStaleClient(region)) {
+            if (client != null
+                    && runAndAwaitSession(jobs.createRequest(context.getPeerRegion(region), JobAction.TAKEOVER, true))
+                    && jobs.runToCompletion(jobs.createRequest(region, JobAction.RESYNC, false)) != null
+                    && runAndAwaitSession(jobs.createRequest(region, JobAction.TAKEOVER, true))) {
+                client.reconnectAndWrite(context.chooseGateway(region, random), Step.WRITE_AFTER_TAKEOVER);
+            }
+        }
+        jobs.clearAttachments(group, region);
+    }
+
+    private @Nullable StaleClient attachStaleClient(String region) {
+        return StaleClient.tryAttach(
+                context, group, context.chooseGateway(region, random), group + "/" + GroupDefinitions.GROWING_DISK);
+    }
+
+    /** Returns whether the request, which begins an epoch, is done. */
+    private boolean runAndAwaitSession(GroupJobs.Request request) throws IOException {
         JobView.Result result = jobs.runToCompletion(request);
         if (result != null) {
             context.awaitSession(group, requireNonNull(result.epoch()));

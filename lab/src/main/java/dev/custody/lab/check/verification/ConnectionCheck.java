@@ -4,6 +4,7 @@ import dev.custody.lab.check.history.Event.AttachedRestore;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
+import dev.custody.lab.check.history.Event.StaleClientProbe;
 import dev.custody.lab.check.history.Interval;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,15 +35,34 @@ final class ConnectionCheck {
 
     /** A fault of the gateway may have ended the attachment, unless the node kept running. */
     static void checkAttachedRestores(GroupRecord record, List<Fault> faults) {
-        List<Fault> kills = faults.stream()
-                .filter(fault -> !fault.kind().keepsProcessRunning())
-                .toList();
+        List<Fault> kills = listKills(faults);
         record.listEvents(AttachedRestore.class).stream()
                 .filter(restore -> restore.restored() && !hasFault(kills, restore.gateway(), restore.time()))
                 .forEach(restore -> record.reportViolation(
                         Promise.GUARDED_RESTORE,
                         "an unforced restore in place was done with a client attached: %s",
                         restore));
+    }
+
+    /** A forced restore in place clears the entry of a connection that a kill of its gateway has closed. */
+    static void checkStaleClients(GroupRecord record, List<Fault> faults) {
+        List<Fault> kills = listKills(faults);
+        record.listEvents(StaleClientProbe.class).stream()
+                .filter(StaleClientProbe::accepted)
+                .filter(probe -> probe.step() != StaleClientProbe.Step.WRITE_AFTER_FORCED_RESTORE
+                        || !hasFault(kills, probe.gateway(), probe.time()))
+                .forEach(probe -> record.reportViolation(
+                        probe.step() == StaleClientProbe.Step.UNFORCED_REUSE_OF_NAME
+                                ? Promise.GUARDED_RESTORE
+                                : Promise.NO_STALE_WRITE,
+                        "a step was accepted despite a stale client: %s",
+                        probe));
+    }
+
+    private static List<Fault> listKills(List<Fault> faults) {
+        return faults.stream()
+                .filter(fault -> !fault.kind().keepsProcessRunning())
+                .toList();
     }
 
     private static boolean hasFault(List<Fault> faults, String gateway, Interval time) {

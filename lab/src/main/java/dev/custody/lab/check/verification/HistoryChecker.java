@@ -55,6 +55,11 @@ public final class HistoryChecker {
                         selectEvents(events, Event.Resize.class).findAny().isEmpty();
                     case NO_LATE_WRITE ->
                         selectEvents(events, Event.Reconnection.class).findAny().isEmpty();
+                    case NO_STALE_WRITE ->
+                        !getStart(events).faultsRecorded()
+                                || selectEvents(events, Event.StaleClientProbe.class)
+                                        .findAny()
+                                        .isEmpty();
                     case GUARDED_RESTORE ->
                         !getStart(events).faultsRecorded()
                                 || selectEvents(events, Event.AttachedRestore.class)
@@ -96,6 +101,7 @@ public final class HistoryChecker {
             lagCheck.checkAcknowledgements(faults, start.strictRpo());
             ReleaseCheck.checkReleases(record, faults);
             ConnectionCheck.checkAttachedRestores(record, faults);
+            ConnectionCheck.checkStaleClients(record, faults);
             ConnectionCheck.checkFailures(record, faults);
             AutomaticTakeoverCheck.checkTakeovers(record, start);
         }

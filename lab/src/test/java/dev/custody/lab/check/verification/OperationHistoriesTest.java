@@ -204,6 +204,22 @@ class OperationHistoriesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "WRITE_AFTER_TAKEOVER, false, PAUSE,",
+        "WRITE_AFTER_TAKEOVER, true, KILL, NO_STALE_WRITE",
+        "WRITE_AFTER_FORCED_RESTORE, true, KILL,",
+        "WRITE_AFTER_FORCED_RESTORE, true, PAUSE, NO_STALE_WRITE",
+        "UNFORCED_REUSE_OF_NAME, true, KILL, GUARDED_RESTORE"
+    })
+    void checksStepsOfStaleClients(
+            Event.StaleClientProbe.Step step, boolean accepted, FaultKind gatewayFault, Promise expectedPromise) {
+        history.addFault(gatewayFault, 1, "south-1");
+        history.addEvent(new Event.StaleClientProbe(GROUP, "south-1", new Interval(0, Long.MAX_VALUE), step, accepted));
+
+        assertViolation(finishHistory(), expectedPromise);
+    }
+
+    @ParameterizedTest
     @CsvSource({"true,", "false, KEPT_BACKUP"})
     void checksCopiesAfterConcurrentDeletions(boolean hasCopy, Promise expectedPromise) {
         history.addEvent(new Event.RemainingCopies(GROUP, BACKUP_ID, hasCopy ? List.of(NORTH) : List.of()));
