@@ -44,7 +44,9 @@ import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.DeferredTasks.Priority;
+import dev.custody.runtime.flow.Flow;
 import dev.custody.runtime.flow.RateEstimator;
+import dev.custody.runtime.flow.TrafficClass;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -175,7 +177,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             if (reply.error() == DiskError.REPAIR_PENDING) {
                 retryLater.run();
             } else {
-                finish.accept(new GroupMessage.Response(header.callId(), reply));
+                finish.accept(new GroupMessage.Response(header.groupId(), header.callId(), reply));
             }
         };
         if (call.request() instanceof GroupRequest.Read read && read.length() > MAX_SMALL_READ_BYTES) {
@@ -250,7 +252,12 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     }
 
     private void releaseAfterSend(NodeId caller, ReadQueue.Reservation reservation) {
-        shard.context().regionNetwork().runAfterBulkSent(caller.name(), reservation::releaseBytes);
+        shard.context()
+                .regionNetwork()
+                .runAfterSent(
+                        caller.name(),
+                        new Flow(TrafficClass.FOREGROUND, context.getGroupId()),
+                        reservation::releaseBytes);
     }
 
     private void routeRequest(GroupRequest<?> request, Consumer<GroupReply> respond, Runnable retryLater) {

@@ -18,6 +18,7 @@ import dev.custody.replication.ReplicatedLog;
 import dev.custody.replication.StateMachine;
 import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.RateEstimator;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.UUID;
@@ -143,6 +144,11 @@ final class GroupReplica implements StateMachine {
     @Override
     public @Nullable Long findMaxQueueMillis() {
         return shard.branchBudget().findMaxQueueMillis();
+    }
+
+    @Override
+    public TrafficClass getTrafficClass() {
+        return state.getCustody().current().isActive() ? TrafficClass.FOREGROUND : TrafficClass.MIRROR;
     }
 
     private void notifyFailpoints(GroupCommand committed) {

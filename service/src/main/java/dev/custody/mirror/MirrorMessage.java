@@ -3,6 +3,8 @@ package dev.custody.mirror;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Wire;
 import dev.custody.replication.PayloadSharing;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.transport.Message;
 import java.util.List;
 import java.util.UUID;
@@ -99,8 +101,11 @@ public sealed interface MirrorMessage extends Message {
         }
 
         @Override
-        public boolean isBulk() {
-            return true;
+        public Flow getFlow() {
+            if (delta.isBackupCopy()) {
+                return new Flow(TrafficClass.BACKGROUND, groupId);
+            }
+            return new Flow(bypassesLog ? TrafficClass.RECOVERY : TrafficClass.MIRROR, groupId);
         }
 
         @Override

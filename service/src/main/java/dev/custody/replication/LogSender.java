@@ -3,6 +3,8 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
@@ -150,6 +152,9 @@ final class LogSender {
             waitingForWindow = true;
             if (log.isArchived(nextIndex)) {
                 readPermit = context.outbox().getReadPermits(followerNode).requestPermit(this::waitForWindow);
+            } else if (isAwaited() && !primary.mayHaveBlocksFrom(nextIndex)) {
+                // A command must not wait for other groups' data.
+                readEntries();
             } else {
                 waitForWindow();
             }
@@ -162,7 +167,13 @@ final class LogSender {
                     .getCatchUpWindow(followerNode)
                     .setMaxQueueMillis(primary.getCopy().getStateMachine().findMaxQueueMillis());
         }
-        context.outbox().runWhenWritable(followerNode, isAwaited(), this::readEntries);
+        context.outbox().runWhenWritable(followerNode, getFlow(), this::readEntries);
+    }
+
+    private Flow getFlow() {
+        TrafficClass trafficClass =
+                isAwaited() ? primary.getCopy().getStateMachine().getTrafficClass() : TrafficClass.RECOVERY;
+        return new Flow(trafficClass, primary.getGroupId());
     }
 
     /** Returns whether commits wait for this follower. */
@@ -247,7 +258,7 @@ final class LogSender {
         sentConfirmationRound = primary.getConfirmationRound();
         lastSendTick = context.getTickCount();
         for (LogEntry entry : entries) {
-            // An entry can be applied while its message waits in the outbox.
+            // An entry can be applied while its message is on the way.
             if (entry.blocks() != null) {
                 entry.blocks().moveToHeap();
             }
@@ -264,9 +275,9 @@ final class LogSender {
                 ackRequested,
                 payloads.listSharedPayloads(nextIndex, entries.size()));
         if (ackRequested) {
-            context.outbox().send(followerNode, append);
+            context.outbox().sendAppend(followerNode, getFlow(), append);
         } else {
-            context.outbox().piggybackMessage(followerNode, append);
+            context.outbox().piggybackCommitIndex(followerNode, append);
         }
         nextIndex += entries.size();
     }

@@ -1,11 +1,17 @@
 package dev.custody.replication;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.replication.ReplicationMessage.Credit;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.FairQueue;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
@@ -16,14 +22,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.UUID;
 
 /**
- * Batches the messages of all groups per loop turn and destination, and bounds the entry bytes that a destination has
- * not synced. Credit is cumulative, so a lost batch never reduces the window for good.
+ * Sends each group's entries in a flow of its own, and bounds the entry bytes that a destination has not synced. The
+ * control messages of all groups share one batch per loop turn and destination.
  */
 final class Outbox {
     static final int WINDOW_BYTES = 16 << 20;
-    private static final int MAX_BATCH_BYTES = 2 << 20;
+
     private static final int MAX_BATCH_MESSAGE_COUNT = 2000;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -53,38 +60,32 @@ final class Outbox {
     }
 
     void send(NodeId destination, ReplicaMessage message) {
-        if (message.isBulk()) {
-            network.send(
-                    destination.name(),
-                    new ReplicationBatch(
-                            destination.bootId(),
-                            0,
-                            0,
-                            store.getAvailableBytes(),
-                            List.of(message),
-                            getChannel(destination).creditWithheld,
-                            store.getExtendedBytes()));
-        } else {
-            Channel channel = getChannel(destination);
+        Channel channel = getChannel(destination);
+        if (message.getFlow().isControl()) {
             channel.addMessage(message);
-            channel.flushTask.scheduleRun();
+        } else {
+            channel.sendBatch(message.getFlow(), 0, List.of(), List.of(message));
         }
     }
 
-    /** Sends a message that nobody waits for with the next batch, or alone after {@link #MAX_PIGGYBACK_DELAY}. */
-    void piggybackMessage(NodeId destination, ReplicaMessage message) {
+    /** Sends {@code append} in {@code flow}, or behind the group's entries that are still on their way in another. */
+    void sendAppend(NodeId destination, Flow flow, AppendEntries append) {
         Channel channel = getChannel(destination);
-        channel.addMessage(message);
+        channel.commitNotifications.remove(append.groupId());
+        channel.sendAppend(append.entries().isEmpty() ? Flow.CONTROL : flow, append);
+    }
+
+    /** Sends an {@code append} without entries within {@link #MAX_PIGGYBACK_DELAY}, unless the group's next one replaces it. */
+    void piggybackCommitIndex(NodeId destination, AppendEntries append) {
+        Channel channel = getChannel(destination);
+        channel.commitNotifications.put(append.groupId(), append);
         channel.scheduleDelayedFlush();
     }
 
-    /**
-     * Runs {@code sender} once the window has room, possibly inside this call, unless the destination fails first.
-     * Senders that a commit waits for alternate with the others, so that neither catch-up nor writes starve.
-     */
-    void runWhenWritable(NodeId destination, boolean blocksCommit, Runnable sender) {
+    /** Runs {@code sender} once the window has room, possibly inside this call, unless the destination fails first. */
+    void runWhenWritable(NodeId destination, Flow flow, Runnable sender) {
         Channel channel = getChannel(destination);
-        (blocksCommit ? channel.commitSenders : channel.catchUpSenders).add(sender);
+        channel.senders.addItem(flow, new Sender(flow, sender));
         channel.runSenders();
     }
 
@@ -101,7 +102,7 @@ final class Outbox {
     void recordCatchUp(NodeId destination, List<LogEntry> entries) {
         Channel channel = getChannel(destination);
         channel.catchUpWindow.addEntries(
-                channel.sentByteCount + channel.batchByteCount,
+                channel.uncreditedEntries.getSentByteCount(),
                 entries.stream().mapToLong(Outbox::countBytes).sum());
     }
 
@@ -109,17 +110,21 @@ final class Outbox {
     void recordBatch(NodeId sender, ReplicationBatch batch) {
         detector.recordTraffic(sender.name());
         Channel channel = getChannel(sender);
-        if (batch.creditedByteCount() > channel.creditedByteCount
+        long uncreditedBytes = channel.uncreditedEntries.getByteCount();
+        batch.credits().forEach(channel.uncreditedEntries::recordCredit);
+        if (channel.uncreditedEntries.getByteCount() < uncreditedBytes
                 || batch.sentByteCount() > channel.requestedByteCount) {
             detector.recordProgress(sender.name());
         }
-        recordAvailableBytes(sender, batch.availableBytes(), batch.extendedBytes());
-        channel.creditWithheldByDestination = batch.creditWithheld();
-        channel.creditedByteCount = Math.max(channel.creditedByteCount, batch.creditedByteCount());
-        channel.catchUpWindow.recordCredit(channel.creditedByteCount);
-        channel.runSenders();
-        if (batch.sentByteCount() > 0) {
-            channel.requestCredit(batch.sentByteCount());
+        // Another flow's batch may have waited for long, so its report can be older than the last one.
+        if (batch.flow().isControl()) {
+            recordAvailableBytes(sender, batch.availableBytes(), batch.extendedBytes());
+            channel.creditWithheldByDestination = batch.creditWithheld();
+            channel.catchUpWindow.recordCredit(channel.uncreditedEntries.getCreditedPrefixBytes());
+            channel.runSenders();
+        }
+        if (batch.sentByteCount() > 0 && batch.flow().groupId() != null) {
+            channel.requestCredit(batch.flow().groupId(), batch.sentByteCount());
         }
     }
 
@@ -164,13 +169,14 @@ final class Outbox {
         return channels.computeIfAbsent(destination, Channel::new);
     }
 
+    private record Sender(Flow flow, Runnable task) {}
+
     private final class Channel {
-        final Queue<Runnable> commitSenders = new ArrayDeque<>();
-        final Queue<Runnable> catchUpSenders = new ArrayDeque<>();
+        final FairQueue<Sender> senders = new FairQueue<>();
+        final UncreditedEntries uncreditedEntries = new UncreditedEntries();
+        final Map<UUID, AppendEntries> commitNotifications = new LinkedHashMap<>();
         final CatchUpWindow catchUpWindow = new CatchUpWindow(loop);
         final PermitQueue readPermits = new PermitQueue(loop, MAX_BACKGROUND_READ_COUNT);
-        final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
-        long creditedByteCount;
         long payloadByteCount;
         long extendedBytes;
         boolean creditWithheldByDestination;
@@ -179,16 +185,18 @@ final class Outbox {
         long availableBytes = Long.MAX_VALUE;
 
         private final NodeId destination;
+        private final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
+
+        /** The senders whose turn came while {@link #catchUpWindow} was full. */
+        private final Queue<Sender> deferredCatchUps = new ArrayDeque<>();
+
+        private final Map<UUID, Long> requestedByteCountByGroup = new LinkedHashMap<>();
         private List<ReplicaMessage> messages = new ArrayList<>();
-        private long batchByteCount;
-        private long sentByteCount;
+        private List<Credit> unsentCredits = new ArrayList<>();
         private long requestedByteCount;
-        private long returnedByteCount;
         private long creditDelayMillis;
         private boolean creditWithheld;
-        private boolean creditNeeded;
         private boolean delayedFlushScheduled;
-        private boolean catchUpHasTurn;
         private boolean runningSenders;
 
         Channel(NodeId destination) {
@@ -196,16 +204,41 @@ final class Outbox {
         }
 
         void addMessage(ReplicaMessage message) {
-            if (batchByteCount >= MAX_BATCH_BYTES || messages.size() >= MAX_BATCH_MESSAGE_COUNT) {
+            if (messages.size() >= MAX_BATCH_MESSAGE_COUNT) {
                 flushBatch();
             }
             messages.add(message);
-            if (message instanceof AppendEntries append) {
-                for (LogEntry entry : append.entries()) {
-                    batchByteCount += countBytes(entry);
-                    creditNeeded = true;
-                }
+            flushTask.scheduleRun();
+        }
+
+        /** A group changes its flow only while none of its entries is on the way, because a follower rejects a gap. */
+        void sendAppend(Flow preferredFlow, AppendEntries append) {
+            Flow flow = requireNonNullElse(uncreditedEntries.findFlow(append.groupId()), preferredFlow);
+            if (flow.isControl()) {
+                addMessage(append);
+                return;
             }
+            long byteCount = 0;
+            for (LogEntry entry : append.entries()) {
+                byteCount += countBytes(entry);
+            }
+            long sentByteCount = byteCount == 0 ? 0 : uncreditedEntries.addEntries(append.groupId(), flow, byteCount);
+            detector.recordTraffic(destination.name());
+            sendBatch(flow, sentByteCount, List.of(), List.of(append));
+        }
+
+        void sendBatch(Flow flow, long sentByteCount, List<Credit> credits, List<ReplicaMessage> batchMessages) {
+            network.send(
+                    destination.name(),
+                    new ReplicationBatch(
+                            destination.bootId(),
+                            sentByteCount,
+                            credits,
+                            store.getAvailableBytes(),
+                            batchMessages,
+                            creditWithheld,
+                            store.getExtendedBytes(),
+                            flow));
         }
 
         void scheduleDelayedFlush() {
@@ -213,19 +246,14 @@ final class Outbox {
                 delayedFlushScheduled = true;
                 loop.schedule(MAX_PIGGYBACK_DELAY, () -> {
                     delayedFlushScheduled = false;
-                    if (!messages.isEmpty()) {
-                        flushTask.scheduleRun();
-                    }
+                    commitNotifications.values().forEach(append -> sendAppend(Flow.CONTROL, append));
+                    commitNotifications.clear();
                 });
             }
         }
 
-        long countUncreditedBytes() {
-            return sentByteCount + batchByteCount - creditedByteCount;
-        }
-
         long deductBytesInFlight(long reportedBytes) {
-            return Math.max(0, reportedBytes - countUncreditedBytes() - payloadByteCount);
+            return Math.max(0, reportedBytes - uncreditedEntries.getByteCount() - payloadByteCount);
         }
 
         void runSenders() {
@@ -233,19 +261,29 @@ final class Outbox {
                 return;
             }
             runningSenders = true;
-            while (countUncreditedBytes() < WINDOW_BYTES && (!commitSenders.isEmpty() || mayCatchUp())) {
-                catchUpHasTurn = commitSenders.isEmpty() || (!catchUpHasTurn && mayCatchUp());
-                (catchUpHasTurn ? catchUpSenders : commitSenders).remove().run();
+            while (uncreditedEntries.getByteCount() < WINDOW_BYTES) {
+                boolean mayCatchUp = catchUpWindow.hasRoom(uncreditedEntries.getByteCount());
+                while (mayCatchUp && !deferredCatchUps.isEmpty()) {
+                    senders.addItem(deferredCatchUps.element().flow(), deferredCatchUps.remove());
+                }
+                if (senders.isEmpty()) {
+                    break;
+                }
+                Sender sender = senders.removeHead(ENTRY_OVERHEAD_BYTES);
+                if (sender.flow().trafficClass() == TrafficClass.RECOVERY && !mayCatchUp) {
+                    deferredCatchUps.add(sender);
+                } else {
+                    long startByteCount = uncreditedEntries.getSentByteCount();
+                    sender.task().run();
+                    senders.chargeFlow(sender.flow(), uncreditedEntries.getSentByteCount() - startByteCount);
+                }
             }
             runningSenders = false;
         }
 
-        private boolean mayCatchUp() {
-            return !catchUpSenders.isEmpty() && catchUpWindow.hasRoom(countUncreditedBytes());
-        }
-
-        void requestCredit(long byteCount) {
+        void requestCredit(UUID groupId, long byteCount) {
             requestedByteCount = Math.max(requestedByteCount, byteCount);
+            requestedByteCountByGroup.merge(groupId, byteCount, Math::max);
             if (!creditWithheld) {
                 returnCreditAfterSync(loop.getMonotonicMillis());
             }
@@ -258,39 +296,36 @@ final class Outbox {
                 loop.schedule(BACKLOG_POLL_INTERVAL, () -> returnCreditAfterSync(requestMillis));
                 return;
             }
-            long byteCount = requestedByteCount;
+            List<Credit> credits = new ArrayList<>(requestedByteCountByGroup.size());
+            requestedByteCountByGroup.forEach((groupId, byteCount) -> credits.add(new Credit(groupId, byteCount)));
+            requestedByteCountByGroup.clear();
             store.sync(() -> {
                 creditDelayMillis = loop.getMonotonicMillis() - requestMillis;
-                returnedByteCount = Math.max(returnedByteCount, byteCount);
+                unsentCredits.addAll(credits);
                 flushTask.scheduleRun();
             });
         }
 
+        /** An empty batch asks again for the credit of a batch that was lost, or whose credit was. */
         void handleTick() {
-            if (!detector.isAlive(destination)) {
-                commitSenders.clear();
-                catchUpSenders.clear();
-            } else if (creditedByteCount < sentByteCount) {
-                creditNeeded = true;
-                flushTask.scheduleRun();
+            if (detector.isAlive(destination)) {
+                uncreditedEntries.visitIdleFlows((flow, byteCount) -> {
+                    detector.recordTraffic(destination.name());
+                    sendBatch(flow, byteCount, List.of(), List.of());
+                });
+            } else {
+                senders.clearItems();
+                deferredCatchUps.clear();
             }
         }
 
         private void flushBatch() {
-            sentByteCount += batchByteCount;
-            var batch = new ReplicationBatch(
-                    destination.bootId(),
-                    creditNeeded ? sentByteCount : 0,
-                    returnedByteCount,
-                    store.getAvailableBytes(),
-                    messages,
-                    creditWithheld,
-                    store.getExtendedBytes());
+            List<ReplicaMessage> batchMessages = messages;
+            List<Credit> credits = unsentCredits;
             messages = new ArrayList<>();
-            batchByteCount = 0;
-            creditNeeded = false;
+            unsentCredits = new ArrayList<>();
             detector.recordTraffic(destination.name());
-            network.send(destination.name(), batch);
+            sendBatch(Flow.CONTROL, 0, credits, batchMessages);
         }
     }
 }

@@ -36,6 +36,7 @@ final class Primary implements Role, ReplicatedLog {
     private long confirmationRound;
     private long requestedConfirmationRound;
     private long lastSessionId;
+    private long lastIndexWithBlocks;
 
     /** Whether the leases of all earlier primaries have ended. Until then nothing commits and no joiner is admitted. */
     private boolean exclusive;
@@ -213,6 +214,11 @@ final class Primary implements Role, ReplicatedLog {
         return termStartIndex;
     }
 
+    /** Returns false if no entry from {@code index} on has blocks. */
+    boolean mayHaveBlocksFrom(long index) {
+        return index < termStartIndex || index <= lastIndexWithBlocks;
+    }
+
     long getCommitIndex() {
         return commitIndex;
     }
@@ -261,6 +267,9 @@ final class Primary implements Role, ReplicatedLog {
             throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
         }
         log.append(entry);
+        if (entry.blocks() != null) {
+            lastIndexWithBlocks = entry.index();
+        }
         copy.getStateMachine().recordUncommittedEntry(entry);
         progressTask.scheduleRun();
     }

@@ -4,6 +4,8 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.model.LogPosition;
 import dev.custody.model.Wire;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.HoleCheck;
 import dev.custody.storage.LogEntry;
@@ -48,25 +50,25 @@ public sealed interface ReplicationMessage extends Message {
             implements ReplicationMessage {}
 
     /**
-     * The messages of many groups to one boot of a node, with the pair's flow control.
+     * The messages of one flow to one boot of a node, with the pair's flow control. All groups share the control flow.
      *
-     * @param sentByteCount the entry bytes sent to this boot so far; 0 if the sender needs no credit
-     * @param creditedByteCount the highest {@code sentByteCount} of the opposite direction that has been synced
+     * @param sentByteCount the entry bytes sent to this boot up to the flow's last entry; 0 if the sender needs no credit
      * @param creditWithheld the sender's store is backlogged, so it must be sent no {@link BulkPayload}
      */
     @Wire(17)
     record ReplicationBatch(
             @Wire(1) long receiverBootId,
             @Wire(2) long sentByteCount,
-            @Wire(3) long creditedByteCount,
+            @Wire(8) List<Credit> credits,
             @Wire(4) long availableBytes,
             @Wire(5) List<ReplicaMessage> messages,
             @Wire(6) boolean creditWithheld,
-            @Wire(7) long extendedBytes)
+            @Wire(7) long extendedBytes,
+            @Wire(9) Flow flow)
             implements ReplicationMessage {
         @Override
-        public boolean isBulk() {
-            return messages.stream().anyMatch(Message::isBulk);
+        public Flow getFlow() {
+            return flow;
         }
 
         @Override
@@ -74,6 +76,9 @@ public sealed interface ReplicationMessage extends Message {
             return messages.stream().allMatch(Message::hasValidChecksums);
         }
     }
+
+    /** The group's batches up to {@code sentByteCount} have been synced, or were lost. */
+    record Credit(@Wire(1) UUID groupId, @Wire(2) long sentByteCount) {}
 
     /**
      * The blocks of the bulk entry at {@code index}, whose {@link AppendEntries} carries only a reference.
@@ -92,8 +97,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(7) BlockBatch blocks)
             implements ReplicationMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public Flow getFlow() {
+            return new Flow(TrafficClass.RECOVERY, groupId);
         }
 
         @Override
@@ -126,8 +131,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(3) int stripeIndex,
             @Wire(4) BlockBatch blocks) implements ReplicationMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public Flow getFlow() {
+            return new Flow(TrafficClass.RECOVERY, groupId);
         }
 
         @Override
@@ -235,8 +240,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(6) long appliedTerm)
             implements ReplicaMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public Flow getFlow() {
+            return new Flow(TrafficClass.RECOVERY, groupId);
         }
     }
 
@@ -356,8 +361,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) ReplicaChunk chunk)
             implements PrimaryMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public Flow getFlow() {
+            return new Flow(TrafficClass.RECOVERY, groupId);
         }
     }
 
@@ -371,8 +376,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) long round)
             implements PrimaryMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public Flow getFlow() {
+            return new Flow(TrafficClass.RECOVERY, groupId);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.UUID;
@@ -33,6 +34,11 @@ public interface StateMachine {
     /** Returns how long the entries for a lagging follower may queue in front of other groups' commits, or null for any time. */
     default @Nullable Long findMaxQueueMillis() {
         return null;
+    }
+
+    /** Returns the class of the entries that a commit waits for. */
+    default TrafficClass getTrafficClass() {
+        return TrafficClass.FOREGROUND;
     }
 
     /** Creates the state machine of a replica; again whenever the replica is replaced by a copy of another. */

@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.runtime.flow.Flow;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -59,7 +60,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.remote = remote;
         this.isDialed = isDialed;
         this.decoder = decoder;
-        unsentFrames = new FrameQueue(channelLoop, channel);
+        unsentFrames = new FrameQueue(channelLoop, channel, isDialed && remote.carriesClientData());
     }
 
     void startReading() {
@@ -93,9 +94,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         return channel.isActive();
     }
 
-    /** Returns whether no byte of the frames that were sent seems to have arrived for {@link Ticks#BULK_STALL_TIMEOUT}. */
+    /** Returns whether no byte of the frames that were sent seems to have arrived within the timeout. */
     boolean isStalled() {
-        return unansweredTicks > Ticks.BULK_STALL_TIMEOUT;
+        return unansweredTicks > (remote.carriesClientData() ? Ticks.TIMEOUT : Ticks.BULK_STALL_TIMEOUT);
     }
 
     void closeChannel() {
@@ -103,20 +104,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void sendHeartbeat() {
-        sendFrame(Frames.allocateFrame(0));
+        sendFrame(Frames.allocateFrame(0), Flow.CONTROL);
     }
 
     /** Takes ownership of {@code frame}, and finishes it. */
-    void sendFrame(ByteBuf frame) {
+    void sendFrame(ByteBuf frame, Flow flow) {
         ticksSinceSend = 0;
         if (isAnswerDue != isDialed) {
             isAnswerDue = isDialed;
             unansweredTicks = 0;
         }
-        channelLoop.runOnLoop(() -> queueFrame(frame));
+        channelLoop.runOnLoop(() -> queueFrame(frame, flow));
     }
 
-    private void queueFrame(ByteBuf frame) {
+    private void queueFrame(ByteBuf frame, Flow flow) {
         if (!isOpen() || unsentFrames.getByteCount() > MAX_QUEUED_BYTES) {
             frame.release();
             if (isOpen()) {
@@ -125,7 +126,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             }
             return;
         }
-        unsentFrames.addFrame(Frames.finishFrame(frame));
+        unsentFrames.addFrame(Frames.finishFrame(frame), flow);
     }
 
     /** {@code remoteSilentTicks} have passed since the remote shard last ran, according to its node's heartbeats. */
@@ -150,7 +151,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private int computeHeartbeatInterval(int remoteSilentTicks) {
         if (remoteSilentTicks > Ticks.MAX_NODE_HEARTBEAT_AGE || (isAnswerDue && !isDialed)) {
-            return remote.bulk() ? Ticks.BULK_HEARTBEAT_INTERVAL : Ticks.HEARTBEAT_INTERVAL;
+            return remote.usesBulkLoop() ? Ticks.BULK_HEARTBEAT_INTERVAL : Ticks.HEARTBEAT_INTERVAL;
         }
         return isDialed ? Ticks.IDLE_HEARTBEAT_INTERVAL : Ticks.IDLE_TIMEOUT;
     }

@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.runtime.flow.Flow;
 import dev.custody.security.ChannelSecurity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -28,11 +29,13 @@ final class Dialer {
     private final Runnable onEstablished;
     private final Function<NodeId, Connection.FrameDecoder> decoderFactory;
     private final List<Channel> attempts = new ArrayList<>();
-    private final List<ByteBuf> queuedFrames = new ArrayList<>();
+    private final List<QueuedFrame> queuedFrames = new ArrayList<>();
     private long queuedBytes;
     private int queueAgeTicks;
     private int ticksUntilDial;
     private @Nullable Connection connection;
+
+    private record QueuedFrame(ByteBuf frame, Flow flow) {}
 
     /** Whom to dial, and the handshake to send. */
     record Target(InetSocketAddress address, RegionIds regionIds, Handshake handshake) {}
@@ -76,15 +79,15 @@ final class Dialer {
         return current != null && current.isStalled();
     }
 
-    void sendFrame(ByteBuf frame) {
+    void sendFrame(ByteBuf frame, Flow flow) {
         if (connection != null && connection.isOpen()) {
-            connection.sendFrame(frame);
+            connection.sendFrame(frame, flow);
             return;
         }
         if (queuedBytes + frame.readableBytes() > Connection.MAX_QUEUED_BYTES) {
             clearQueue();
         }
-        queuedFrames.add(frame);
+        queuedFrames.add(new QueuedFrame(frame, flow));
         queuedBytes += frame.readableBytes();
     }
 
@@ -163,13 +166,13 @@ final class Dialer {
         connection = established;
         established.startReading();
         established.sendHeartbeat();
-        queuedFrames.forEach(frame -> established.sendFrame(frame.retain()));
+        queuedFrames.forEach(queued -> established.sendFrame(queued.frame().retain(), queued.flow()));
         clearQueue();
         onEstablished.run();
     }
 
     private void clearQueue() {
-        queuedFrames.forEach(ByteBuf::release);
+        queuedFrames.forEach(queued -> queued.frame().release());
         queuedFrames.clear();
         queuedBytes = 0;
         queueAgeTicks = 0;

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  * The framing between nodes: the body's length (4 bytes), a CRC32C of body and length (4 bytes), and the body. If the
  * length's highest bit is set, the body starts with the length (4 bytes) of <i>detached</i> data blocks, which follow it.
  * Their own checksums, which are in the body, protect them.
+ *
+ * <p>A large frame may travel in <i>fragments</i>, between which other frames pass. A fragment has its length with the
+ * second highest bit set (4 bytes), the frame's ID (4 bytes), and the frame's next bytes. The third highest bit marks the
+ * last fragment. The frame's own length and checksum protect all of this.
  */
 final class Frames {
     static final int HEADER_BYTES = 8;
@@ -26,7 +30,11 @@ final class Frames {
 
     static final int MAX_DETACHED_BYTES = BlockBuffer.MAX_POOLED_BYTES;
 
+    static final int FRAGMENT_BYTES = 64 << 10;
+
     private static final int DETACHED_DATA_FLAG = 1 << 31;
+    private static final int FRAGMENT_FLAG = 1 << 30;
+    private static final int LAST_FRAGMENT_FLAG = 1 << 29;
 
     private Frames() {}
 
@@ -57,6 +65,19 @@ final class Frames {
         return frame.setInt(0, flag | bodyBytes).setInt(Integer.BYTES, computeChecksum(frame, 0, bodyBytes));
     }
 
+    static boolean canFragment(ByteBuf frame) {
+        return frame.readableBytes() > FRAGMENT_BYTES && (frame.getInt(0) & DETACHED_DATA_FLAG) == 0;
+    }
+
+    /** Consumes {@code length} bytes of a finished frame: {@link #FRAGMENT_BYTES}, or all that remain. */
+    static ByteBuf copyFragment(ByteBuf frame, int frameId, int length) {
+        int flags = FRAGMENT_FLAG | (length == frame.readableBytes() ? LAST_FRAGMENT_FLAG : 0);
+        return allocateFrame(length)
+                .setInt(0, flags | length)
+                .setInt(Integer.BYTES, frameId)
+                .writeBytes(frame, length);
+    }
+
     /** Covering the length keeps a run of zero bytes from passing as empty frames. */
     private static int computeChecksum(ByteBuf buffer, int frameIndex, int bodyBytes) {
         var checksum = new CRC32C();
@@ -74,6 +95,7 @@ final class Frames {
     static final class Decoder extends ByteToMessageDecoder {
         private static final int MIN_RETAINED_READ_BYTES = 256;
 
+        private final FragmentAssembler fragments = new FragmentAssembler();
         private int maxBodyBytes;
         private boolean failed;
 
@@ -103,7 +125,7 @@ final class Frames {
                 return;
             }
             if (missingData == null) {
-                readBody(input, output);
+                readFrameOrFragment(input, output);
                 return;
             }
             int length = Math.min(input.readableBytes(), missingData.capacity() - missingData.position());
@@ -115,6 +137,7 @@ final class Frames {
 
         @Override
         protected void handlerRemoved0(ChannelHandlerContext context) {
+            fragments.discardFragments();
             if (incompleteFrame != null) {
                 takeIncompleteFrame().release();
             }
@@ -127,10 +150,48 @@ final class Frames {
             return frame;
         }
 
-        private void readBody(ByteBuf input, List<Object> output) {
+        private void readFrameOrFragment(ByteBuf input, List<Object> output) {
             if (input.readableBytes() < HEADER_BYTES) {
                 return;
             }
+            // No handshake is large enough for fragments.
+            if ((input.getInt(input.readerIndex()) & FRAGMENT_FLAG) != 0 && maxBodyBytes > FRAGMENT_BYTES) {
+                readFragment(input, output);
+            } else {
+                readBody(input, output);
+            }
+        }
+
+        private void readFragment(ByteBuf input, List<Object> output) {
+            int lengthField = input.getInt(input.readerIndex());
+            int length = lengthField & ~(FRAGMENT_FLAG | LAST_FRAGMENT_FLAG);
+            boolean isLast = (lengthField & LAST_FRAGMENT_FLAG) != 0;
+            if (length < (isLast ? 1 : FRAGMENT_BYTES) || length > FRAGMENT_BYTES) {
+                throw recordFailure("fragment length=%d is invalid with isLast=%b".formatted(length, isLast));
+            }
+            if (input.readableBytes() < HEADER_BYTES + length) {
+                return;
+            }
+            int frameId = input.skipBytes(Integer.BYTES).readInt();
+            if (!fragments.addFragment(frameId, input.readSlice(length))) {
+                throw recordFailure(
+                        "incomplete frames exceed the limit of %d bytes".formatted(FragmentAssembler.MAX_BYTES));
+            }
+            if (isLast) {
+                ByteBuf frame = fragments.removeFrame(frameId);
+                try {
+                    if (frame.readableBytes() < HEADER_BYTES
+                            || frame.getInt(0) != frame.readableBytes() - HEADER_BYTES) {
+                        throw recordFailure("the fragments of frameId=%d do not match its length".formatted(frameId));
+                    }
+                    readBody(frame, output);
+                } finally {
+                    frame.release();
+                }
+            }
+        }
+
+        private void readBody(ByteBuf input, List<Object> output) {
             int lengthField = input.getInt(input.readerIndex());
             int bodyBytes = lengthField & ~DETACHED_DATA_FLAG;
             if (bodyBytes > maxBodyBytes) {

@@ -63,6 +63,11 @@ record Handshake(
         return CODEC.decodeValue(Arrays.copyOfRange(body, PREFIX_BYTES, body.length));
     }
 
+    /** Returns whether this is a region's first bulk connection, for which clients' requests and commits wait. */
+    boolean carriesClientData() {
+        return bulk && !usesBulkLoop;
+    }
+
     byte[] encodeBody() {
         byte[] fields = CODEC.encodeValue(this);
         ByteBuffer body = ByteBuffer.allocate(PREFIX_BYTES + fields.length).putLong(MAGIC);

@@ -3,6 +3,7 @@ package dev.custody.transport;
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
 import dev.custody.runtime.NettyEventLoop;
+import dev.custody.runtime.flow.Flow;
 import dev.custody.security.ChannelSecurity;
 import dev.custody.transport.NodeHeartbeat.ShardHeartbeat;
 import dev.custody.transport.wire.ProtobufCodec;
@@ -123,7 +124,8 @@ final class HeartbeatPeer {
         if (connection != null) {
             ticksSinceSend = 0;
             connection.sendFrame(
-                    CODEC.encodeValue(new NodeHeartbeat(shards), Frames.MAX_BODY_BYTES, Frames::allocateFrame));
+                    CODEC.encodeValue(new NodeHeartbeat(shards), Frames.MAX_BODY_BYTES, Frames::allocateFrame),
+                    Flow.CONTROL);
         }
     }
 

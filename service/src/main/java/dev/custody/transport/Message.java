@@ -1,6 +1,7 @@
 package dev.custody.transport;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.runtime.flow.Flow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * MessageCodec} derives their encoding, and refuses a null in any field that is not declared nullable.
  */
 public interface Message {
-    /** Bulk messages use their own connection, so that the others never wait behind them. */
-    default boolean isBulk() {
-        return false;
+    /** A message with block data must not be in a control flow, which has a connection of its own. */
+    default Flow getFlow() {
+        return Flow.CONTROL;
     }
 
     /** Whether a {@link RelayingNetwork} may send the message through a third node. */

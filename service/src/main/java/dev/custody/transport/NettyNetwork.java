@@ -3,6 +3,7 @@ package dev.custody.transport;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.runtime.flow.Flow;
 import dev.custody.security.ChannelSecurity;
 import dev.custody.transport.wire.UnknownVariantException;
 import io.netty.buffer.ByteBuf;
@@ -80,13 +81,13 @@ final class NettyNetwork implements Network {
         if (isLocal(nodeName)) {
             loop.execute(() -> dispatchMessage(localNode, message));
         } else if (addresses.containsKey(nodeName)) {
-            getRemoteNode(nodeName).sendFrame(codec.encodeFrame(message), message.isBulk(), message.getStripeIndex());
+            getRemoteNode(nodeName).sendFrame(codec.encodeFrame(message), message.getFlow(), message.getStripeIndex());
         }
     }
 
     /** Queues a heartbeat frame behind the messages. Whatever writes or drops a frame also releases it. */
     @Override
-    public void runAfterBulkSent(String nodeName, Runnable task) {
+    public void runAfterSent(String nodeName, Flow flow, Runnable task) {
         if (isLocal(nodeName) || !addresses.containsKey(nodeName)) {
             task.run();
             return;
@@ -98,7 +99,7 @@ final class NettyNetwork implements Network {
                 loop.runOnLoop(task);
             }
         };
-        getRemoteNode(nodeName).sendFrame(heartbeat, /* bulk= */ true, /* stripeIndex= */ 0);
+        getRemoteNode(nodeName).sendFrame(heartbeat, flow, /* stripeIndex= */ 0);
     }
 
     @Override

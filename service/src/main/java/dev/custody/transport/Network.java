@@ -1,6 +1,7 @@
 package dev.custody.transport;
 
 import dev.custody.model.NodeId;
+import dev.custody.runtime.flow.Flow;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -8,7 +9,7 @@ import java.util.function.BiConsumer;
  * One shard's messaging with the same shard on other nodes: either those of its region or, across the link, those of
  * the peer region. All calls and handlers run on the shard's event loop.
  *
- * <p>Messages to one node with the same {@link Message#isBulk} value normally arrive once and in order. A broken
+ * <p>Messages to one node with the same {@link Message#getFlow} normally arrive once and in order. A broken
  * connection loses some, so protocols must stay correct under loss, duplication and reordering, and must bound what
  * they have in flight.
  */
@@ -22,10 +23,10 @@ public interface Network {
     void send(String nodeName, Message message);
 
     /**
-     * Runs {@code task}, possibly inside this call, once the relayable bulk messages sent to the node so far have been
+     * Runs {@code task}, possibly inside this call, once the relayable messages of {@code flow} to the node have been
      * written or dropped. {@code task} must not call this network.
      */
-    default void runAfterBulkSent(String nodeName, Runnable task) {
+    default void runAfterSent(String nodeName, Flow flow, Runnable task) {
         task.run();
     }
 

@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.Flow;
 import dev.custody.transport.RelayMessage.Envelope;
 import dev.custody.transport.RelayMessage.RouteProbe;
 import dev.custody.transport.wire.ProtobufCodec;
@@ -76,14 +77,14 @@ public final class RelayingNetwork implements Network {
             direct.send(nodeName, message);
         } else {
             direct.send(
-                    relayName, new Envelope(getLocalNode(), nodeName, message.isBulk(), codec.encodeValue(message)));
+                    relayName, new Envelope(getLocalNode(), nodeName, message.getFlow(), codec.encodeValue(message)));
         }
     }
 
     @Override
-    public void runAfterBulkSent(String nodeName, Runnable task) {
+    public void runAfterSent(String nodeName, Flow flow, Runnable task) {
         String relayName = direct.isConnected(nodeName) ? null : requestRelay(nodeName);
-        direct.runAfterBulkSent(relayName == null ? nodeName : relayName, task);
+        direct.runAfterSent(relayName == null ? nodeName : relayName, flow, task);
     }
 
     @Override

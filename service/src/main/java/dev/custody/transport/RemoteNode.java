@@ -3,6 +3,7 @@ package dev.custody.transport;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.NettyEventLoop;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.runtime.flow.Flow;
 import dev.custody.security.ChannelSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -83,11 +84,13 @@ final class RemoteNode {
         return generation;
     }
 
-    void sendFrame(ByteBuf frame, boolean bulk, int stripeIndex) {
+    void sendFrame(ByteBuf frame, Flow flow, int stripeIndex) {
         if (stripeIndex > 0) {
             ticksSinceStripeUse = 0;
         }
-        (bulk ? bulkDialers.get(stripeIndex < bulkDialers.size() ? stripeIndex : 0) : controlDialer).sendFrame(frame);
+        Dialer dialer =
+                flow.isControl() ? controlDialer : bulkDialers.get(stripeIndex < bulkDialers.size() ? stripeIndex : 0);
+        dialer.sendFrame(frame, flow);
     }
 
     /** Returns null unless the shard's own connection is up too, because node heartbeats must not hide its failure. */
@@ -175,7 +178,9 @@ final class RemoteNode {
             bulkDialers.stream().filter(Dialer::isStalled).forEach(Dialer::closeChannels);
         }
         if (bulkDialers.stream().anyMatch(Dialer::isStalled)) {
-            LOG.warn("disconnecting from node {}: it answers heartbeats but receives no data; check the MTU", name);
+            if (hasNodeHeartbeats) {
+                LOG.warn("disconnecting from node {}: it answers heartbeats but receives no data; check the MTU", name);
+            }
             controlDialer.closeChannels();
             dialControl();
         } else if (controlDialer.isDialDue()) {

@@ -18,7 +18,7 @@ final class Ticks {
 
     static final int BULK_HEARTBEAT_INTERVAL = 20;
 
-    /** A bulk connection whose frames stay unanswered this long is dialed again; inside a region, with its control connection. */
+    /** A transfer's connection whose frames stay unanswered this long is dialed again; inside a region, with its control connection. */
     static final int BULK_STALL_TIMEOUT = 3 * BULK_HEARTBEAT_INTERVAL;
 
     /** The interval of node heartbeats while they carry batched messages. */

@@ -12,6 +12,7 @@ import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.replication.ReplicationMessage.SharedPayload;
+import dev.custody.runtime.flow.Flow;
 import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.LogEntry;
 import dev.custody.transport.Message;
@@ -116,7 +117,7 @@ class BulkPayloadTest extends GroupFixture {
     }
 
     @Test
-    void sendsAnInlineEntryWhoseBufferIsReleasedBeforeTheOutboxIsFlushed() {
+    void sendsAnInlineEntryWhoseBufferIsReleasedBeforeItArrives() {
         region.getNode("n2").setBacklogged(true);
         region.commitWrites(groupId, 1);
         var recorder = new MessageRecorder(region.getFabric());
@@ -130,7 +131,7 @@ class BulkPayloadTest extends GroupFixture {
                 .appendBulk(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), detachedBlocks, null);
         // Applying the entry can release the buffer at this point if commits do not wait for the follower.
         primary.getLoop().execute(() -> {
-            assertThat(listInlineEntries(recorder)).isEmpty();
+            assertThat(listInlineEntries(recorder)).hasSize(1);
             detachedBlocks.releaseData();
         });
         runForSeconds(1);
@@ -251,7 +252,7 @@ class BulkPayloadTest extends GroupFixture {
         assertThat(List.of(
                         new BulkPayload(groupId, 1, 1, 1, List.of(), 1, blocks),
                         new SharedPayload(groupId, new UUID(0, 1), 1, blocks),
-                        new ReplicationBatch(1, 0, 0, 0, List.of(append), false, 0)))
+                        new ReplicationBatch(1, 0, List.of(), 0, List.of(append), false, 0, Flow.CONTROL)))
                 .map(codec::encodeMessage)
                 .allSatisfy(body ->
                         assertThatThrownBy(() -> codec.decodeMessage(body)).hasMessageContaining("checksum"));

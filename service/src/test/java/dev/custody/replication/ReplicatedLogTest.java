@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,15 +53,31 @@ class ReplicatedLogTest {
     }
 
     @Test
-    void sendsTheWritesOfOneLoopTurnInOneBatchPerNode() {
+    void sendsEachGroupsEntriesInItsOwnFlowAndBatchesTheirAcknowledgements() {
         ReplicaRegion region = createRegionWithGroups(90);
+        region.getFabric().setDelay(Duration.ofMillis(1), Duration.ofMillis(1));
         var recorder = new MessageRecorder(region.getFabric());
 
         region.listGroupIds().forEach(groupId -> region.submitWrite(groupId, 0));
         region.getScheduler().runFor(Duration.ZERO);
 
         assertEquals(180, recorder.listMessages(AppendEntries.class).size());
-        assertEquals(6, recorder.listMessages(ReplicationBatch.class).size());
+        for (ReplicationBatch batch : recorder.listMessages(ReplicationBatch.class)) {
+            batch.messages()
+                    .forEach(message ->
+                            assertEquals(new Flow(TrafficClass.FOREGROUND, message.groupId()), batch.flow()));
+        }
+
+        region.getScheduler().runFor(Duration.ofMillis(200));
+
+        // The first entry starts a sync, and the others share the next one.
+        long pairCount = 6;
+        assertEquals(
+                2 * pairCount,
+                recorder.listMessages(ReplicationBatch.class).stream()
+                        .filter(batch ->
+                                batch.messages().stream().anyMatch(ReplicationMessage.AppendAck.class::isInstance))
+                        .count());
     }
 
     @Test

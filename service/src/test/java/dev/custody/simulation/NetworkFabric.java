@@ -2,6 +2,7 @@ package dev.custody.simulation;
 
 import dev.custody.model.NodeId;
 import dev.custody.node.NodeMessages;
+import dev.custody.runtime.flow.Flow;
 import dev.custody.transport.Message;
 import dev.custody.transport.Network;
 import dev.custody.transport.WireCodec;
@@ -34,28 +35,43 @@ public final class NetworkFabric {
 
     /** The state of the traffic from one node name to another. It outlives restarts. */
     private static final class Route {
+        boolean isInsideRegion;
         boolean blocked;
         boolean dropsMessages;
         boolean dropsBulkMessages;
         long bulkStallMillis = Long.MAX_VALUE;
-        long lastDeliveryMicros;
-        final Map<Integer, Long> lastBulkDeliveryMicrosByStripe = new HashMap<>();
+        final Map<OrderKey, Long> lastDeliveryMicros = new HashMap<>();
     }
 
-    /** The FIFO queue of a node's slow network interface, which several fabrics can share. */
+    /** Only messages with equal keys keep their order. */
+    private record OrderKey(Flow flow, int stripeIndex) {
+        /** A null {@code message} is a transport heartbeat. */
+        static OrderKey createFor(Message message) {
+            return message == null
+                    ? new OrderKey(Flow.CONTROL, 0)
+                    : new OrderKey(message.getFlow(), message.getStripeIndex());
+        }
+    }
+
+    /** A node's slow network interface, which several fabrics can share. */
     public static final class InboundQueue {
         private static final long PACKET_OVERHEAD_BYTES = 64;
 
         private final WireCodec codec = new WireCodec(NodeMessages.TYPES);
         private final long bytesPerSecond;
         private final boolean delaysHeartbeats;
+        private final ConnectionQueues connectionQueues;
         private long busyUntilMicros;
         private long otherTrafficMicros;
 
-        /** Without {@code delaysHeartbeats}, the bytes wait in the senders' sockets, which the heartbeat connection passes. */
+        /**
+         * With {@code delaysHeartbeats}, all bytes wait in one FIFO queue in the network. Otherwise they wait in the queues of
+         * the senders' connections, which share the rate equally, and which the heartbeat connection passes.
+         */
         public InboundQueue(long bytesPerSecond, boolean delaysHeartbeats) {
             this.delaysHeartbeats = delaysHeartbeats;
             this.bytesPerSecond = bytesPerSecond;
+            connectionQueues = new ConnectionQueues(bytesPerSecond);
         }
 
         /** Adds a standing queue of traffic that the simulation does not contain. */
@@ -63,15 +79,38 @@ public final class NetworkFabric {
             otherTrafficMicros = TimeUnit.MICROSECONDS.convert(delay);
         }
 
-        /** Returns when {@code message}, which is null for a transport heartbeat, leaves the queue. */
-        private long enqueueMessage(long arrivalMicros, Message message) {
+        /** Runs {@code delivery} when {@code message}, which is null for a transport heartbeat, leaves the queue. */
+        private void enqueueMessage(
+                Scheduler scheduler, Route route, long arrivalMicros, Message message, Runnable delivery) {
             if (!delaysHeartbeats && (message == null || message instanceof BatchedMessage)) {
-                return arrivalMicros;
+                scheduler.scheduleAt(arrivalMicros, delivery);
+                return;
             }
             Message content = message instanceof BatchedMessage batched ? batched.content() : message;
             long byteCount = PACKET_OVERHEAD_BYTES + (content == null ? 0 : codec.encodeMessage(content).length);
-            busyUntilMicros = Math.max(busyUntilMicros, arrivalMicros) + byteCount * 1_000_000 / bytesPerSecond;
-            return busyUntilMicros + otherTrafficMicros;
+            long standingDelayMicros = otherTrafficMicros;
+            if (delaysHeartbeats) {
+                busyUntilMicros = Math.max(busyUntilMicros, arrivalMicros) + byteCount * 1_000_000 / bytesPerSecond;
+                scheduler.scheduleAt(busyUntilMicros + standingDelayMicros, delivery);
+                return;
+            }
+            var connection = new ConnectionKey(route, message.getFlow().isControl(), message.getStripeIndex());
+            scheduler.scheduleAt(
+                    arrivalMicros,
+                    () -> connectionQueues.addMessage(
+                            scheduler,
+                            connection,
+                            message.getFlow(),
+                            byteCount,
+                            () -> scheduler.scheduleAt(scheduler.getTimeMicros() + standingDelayMicros, delivery)));
+        }
+    }
+
+    private record ConnectionKey(Route route, boolean isControl, int stripeIndex)
+            implements ConnectionQueues.Connection {
+        @Override
+        public boolean interleavesFrames() {
+            return route.isInsideRegion && !isControl && stripeIndex == 0;
         }
     }
 
@@ -160,7 +199,7 @@ public final class NetworkFabric {
         getRoute(sender, receiver).dropsBulkMessages = true;
     }
 
-    /** {@code executor} receives the tasks of {@link Network#runAfterBulkSent}, so it can model full sockets. */
+    /** {@code executor} receives the tasks of {@link Network#runAfterSent}, so it can model full sockets. */
     public void setBulkSentExecutor(Executor executor) {
         bulkSentExecutor = executor;
     }
@@ -219,11 +258,7 @@ public final class NetworkFabric {
             return timeMicros
                     + TimeUnit.MICROSECONDS.convert(scheduler.drawDuration(Duration.ZERO, MAX_REORDERING_DELAY));
         }
-        if (message != null && message.isBulk()) {
-            return route.lastBulkDeliveryMicrosByStripe.merge(message.getStripeIndex(), timeMicros, Math::max);
-        }
-        route.lastDeliveryMicros = Math.max(route.lastDeliveryMicros, timeMicros);
-        return route.lastDeliveryMicros;
+        return route.lastDeliveryMicros.merge(OrderKey.createFor(message), timeMicros, Math::max);
     }
 
     private Message copyThroughCodec(Message message) {
@@ -261,7 +296,7 @@ public final class NetworkFabric {
         }
 
         @Override
-        public void runAfterBulkSent(String nodeName, Runnable task) {
+        public void runAfterSent(String nodeName, Flow flow, Runnable task) {
             bulkSentExecutor.execute(task);
         }
 
@@ -361,18 +396,24 @@ public final class NetworkFabric {
                     || !addressableNodes.contains(nodeName)) {
                 return;
             }
-            if (route.dropsBulkMessages && message != null && message.isBulk()) {
+            if (route.dropsBulkMessages && message != null && !message.getFlow().isControl()) {
                 route.bulkStallMillis =
                         Math.min(route.bulkStallMillis, scheduler.getTimeMillis() + BULK_STALL_TIMEOUT_MILLIS);
                 return;
             }
             long arrivalMicros = drawDeliveryMicros(route, message);
             InboundQueue queue = nodeName.equals(node.name()) ? null : inboundQueuesByNode.get(nodeName);
-            scheduler.scheduleAt(queue == null ? arrivalMicros : queue.enqueueMessage(arrivalMicros, message), () -> {
+            Runnable delivery = () -> {
                 if (!route.blocked) {
                     receiver.loop.execute(() -> receiver.receive(node, message));
                 }
-            });
+            };
+            if (queue == null) {
+                scheduler.scheduleAt(arrivalMicros, delivery);
+            } else {
+                route.isInsideRegion = addressableNodes.contains(node.name());
+                queue.enqueueMessage(scheduler, route, arrivalMicros, message, delivery);
+            }
         }
 
         private void receive(NodeId sender, Message message) {

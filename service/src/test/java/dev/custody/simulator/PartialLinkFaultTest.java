@@ -433,11 +433,12 @@ final class PartialLinkFaultTest {
                 ? new ReplicationMessage.ReplicationBatch(
                         batch.receiverBootId(),
                         batch.sentByteCount(),
-                        batch.creditedByteCount(),
+                        batch.credits(),
                         batch.availableBytes(),
                         batch.messages(),
                         true,
-                        batch.extendedBytes())
+                        batch.extendedBytes(),
+                        batch.flow())
                 : message;
     }
 

@@ -122,9 +122,12 @@ final class SlowNodeResyncTest {
     private static void assertCatchUpCompletes(
             boolean hasSplitGroup, Duration initialDelay, Duration delay, long maxDurationMillis) {
         PairFixture pair = createPairWithLargeDisks();
-        if (hasSplitGroup) {
-            createGroup(pair, "split", false);
-            pair.south.forceTakeover("split");
+        // The limit applies only on a node that leads a split group, so each node gets one.
+        for (int index = 0;
+                hasSplitGroup && index < pair.north.region().listNodes().size();
+                index++) {
+            createGroup(pair, "split-" + index, false);
+            pair.south.forceTakeover("split-" + index);
         }
         pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
         new ModelDisk(pair.north, GROUP_NAME, null, new byte[LARGE_DISK_BYTES]).writeDenseRange(0, LARGE_DISK_BYTES);

@@ -37,7 +37,7 @@ final class BulkSendCompletionTest {
     private int sendAndCountCompletions() {
         return sender.queryNetwork(network -> {
             network.send("b", new Payload(1, true, new byte[1 << 20]));
-            network.runAfterBulkSent("b", completionCount::incrementAndGet);
+            network.runAfterSent("b", TestNode.BULK_FLOW, completionCount::incrementAndGet);
             return completionCount.get();
         });
     }

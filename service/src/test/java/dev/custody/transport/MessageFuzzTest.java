@@ -129,7 +129,7 @@ final class MessageFuzzTest {
                                         JobAction.HOLD_BACKUP,
                                         JobTarget.selectBackup("b"),
                                         false)),
-                        new RelayMessage.Envelope(RawPeer.ID, "a", true, new byte[] {1, 2, 3}),
+                        new RelayMessage.Envelope(RawPeer.ID, "a", TestNode.BULK_FLOW, new byte[] {1, 2, 3}),
                         new RelayMessage.RouteProbe(RawPeer.ID, "a", true),
                         new GroupMessage.LinkAnswer(true, List.of("south-1")),
                         new GroupMessage.SpaceReservation(id, 1, 1, false),
@@ -150,8 +150,9 @@ final class MessageFuzzTest {
                                 id, 1, new GroupRequest.ListBackupChanges(new Attachment(0, 512, 0, "b"), 0)),
                         new GroupMessage.Call(id, 1, new GroupRequest.PrioritizeResync("r", 1, 1)),
                         new GroupMessage.Call(id, 1, new GroupRequest.GetResyncProgress("r", 1)),
-                        new GroupMessage.Response(1, new GroupReply.Acknowledged()),
+                        new GroupMessage.Response(new UUID(1, 2), 1, new GroupReply.Acknowledged()),
                         new GroupMessage.Response(
+                                new UUID(1, 2),
                                 1,
                                 new GroupReply.ResyncProgress(
                                         true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1, Reprotection.RESYNCING)),

@@ -3,6 +3,8 @@ package dev.custody.transport;
 import dev.custody.model.NodeId;
 import dev.custody.model.Wire;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.security.ChannelSecurity;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,6 +18,7 @@ import java.util.function.Function;
 /** A transport on loopback that records what one of its shards receives. */
 final class TestNode implements AutoCloseable {
     static final int SHARD_INDEX = 2;
+    static final Flow BULK_FLOW = new Flow(TrafficClass.FOREGROUND, null);
 
     sealed interface TestMessage extends Message {}
 
@@ -25,16 +28,16 @@ final class TestNode implements AutoCloseable {
             @Wire(2) boolean bulk,
             @Wire(3) byte[] data) implements TestMessage {
         @Override
-        public boolean isBulk() {
-            return bulk;
+        public Flow getFlow() {
+            return bulk ? BULK_FLOW : Flow.CONTROL;
         }
     }
 
     @Wire(2)
     record Striped(@Wire(1) int stripeIndex, @Wire(2) Payload payload) implements TestMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public Flow getFlow() {
+            return BULK_FLOW;
         }
 
         @Override

@@ -3,6 +3,8 @@ package dev.custody.group.rpc;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Wire;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.transport.Message;
 import java.util.List;
 import java.util.UUID;
@@ -20,18 +22,25 @@ public sealed interface GroupMessage extends Message {
             @Wire(1) UUID groupId,
             @Wire(2) long callId,
             @Wire(3) GroupRequest<?> request) implements GroupMessage {
-        /** All writes share one connection, which keeps those of a session in order. */
+        /** A group's writes share one flow, which keeps those of a session in order. */
         @Override
-        public boolean isBulk() {
-            return request instanceof GroupRequest.Write;
+        public Flow getFlow() {
+            return request instanceof GroupRequest.Write ? new Flow(TrafficClass.FOREGROUND, groupId) : Flow.CONTROL;
         }
     }
 
     @Wire(3)
-    record Response(@Wire(1) long callId, @Wire(2) GroupReply reply) implements GroupMessage {
+    record Response(
+            @Wire(3) UUID groupId,
+            @Wire(1) long callId,
+            @Wire(2) GroupReply reply) implements GroupMessage {
         @Override
-        public boolean isBulk() {
-            return reply instanceof GroupReply.Data || reply instanceof GroupReply.AllocatedData;
+        public Flow getFlow() {
+            return switch (reply) {
+                case GroupReply.Data _ -> new Flow(TrafficClass.FOREGROUND, groupId);
+                case GroupReply.AllocatedData _ -> new Flow(TrafficClass.BACKGROUND, groupId);
+                default -> Flow.CONTROL;
+            };
         }
     }
 
@@ -54,8 +63,8 @@ public sealed interface GroupMessage extends Message {
             @Wire(2) int stripeIndex,
             @Wire(3) MirrorMessage.DeltaChunk chunk) implements GroupMessage {
         @Override
-        public boolean isBulk() {
-            return true;
+        public Flow getFlow() {
+            return chunk.getFlow();
         }
 
         @Override

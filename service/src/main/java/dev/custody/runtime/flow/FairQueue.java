@@ -55,6 +55,18 @@ public final class FairQueue<T> {
         chargeClass(selectClass(), cost);
     }
 
+    /** Charges a cost that is known only after the service. It takes time in proportion to the number of flows. */
+    public void chargeFlow(Flow flow, long cost) {
+        ClassQueue<T> classQueue = classQueues.computeIfAbsent(flow.trafficClass(), ClassQueue::new);
+        classQueue.startTime += cost / classQueue.weight;
+        classQueue.delayFlow(flow, cost);
+    }
+
+    public void clearItems() {
+        classQueues.clear();
+        itemCount = 0;
+    }
+
     /** Removes {@code item} without a charge, if it is queued. It takes time in proportion to the flow's length. */
     public void removeItem(Flow flow, T item) {
         ClassQueue<T> classQueue = classQueues.get(flow.trafficClass());
@@ -69,7 +81,7 @@ public final class FairQueue<T> {
         }
         virtualTime = Math.max(virtualTime, classQueue.startTime);
         classQueue.startTime += cost / classQueue.weight;
-        return classQueue.chargeFlow(cost);
+        return classQueue.chargeFirstFlow(cost);
     }
 
     /** The start time of the control class stays 0, and the first of equal classes is selected. */
@@ -116,14 +128,18 @@ public final class FairQueue<T> {
         }
 
         void addItem(Flow flow, T item) {
+            getFlowQueue(flow).items.add(item);
+            itemCount++;
+        }
+
+        private FlowQueue<T> getFlowQueue(Flow flow) {
             FlowQueue<T> flowQueue = flowQueues.get(flow);
             if (flowQueue == null) {
                 flowQueue = new FlowQueue<>(flow);
                 flowQueues.put(flow, flowQueue);
                 scheduleFlow(flowQueue, virtualTime);
             }
-            flowQueue.items.add(item);
-            itemCount++;
+            return flowQueue;
         }
 
         boolean removeItem(Flow flow, T item) {
@@ -142,7 +158,13 @@ public final class FairQueue<T> {
             return schedule.element();
         }
 
-        FlowQueue<T> chargeFlow(long cost) {
+        void delayFlow(Flow flow, long cost) {
+            FlowQueue<T> flowQueue = getFlowQueue(flow);
+            schedule.remove(flowQueue);
+            scheduleFlow(flowQueue, flowQueue.startTime + cost);
+        }
+
+        FlowQueue<T> chargeFirstFlow(long cost) {
             FlowQueue<T> flowQueue = selectFlow();
             schedule.remove();
             virtualTime = flowQueue.startTime;
