@@ -71,7 +71,7 @@ public sealed interface GroupReply {
             @Wire(18) long remainingBytes,
             @Wire(19) List<String> runningServers,
             @Wire(26) List<ServerCondition> serversNotRunning,
-            @Wire(40) ClientEntries clientEntries,
+            @Wire(57) ClientEntries clientEntries,
             @Wire(20) int backupCount,
             @Wire(21) long requestRecordCount,
             @Wire(22) boolean deleted,
