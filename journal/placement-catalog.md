@@ -27,7 +27,8 @@ during an election. The expected cost was imbalance from concurrent creators on 
 
 `ReplicaPlanner` is a pure function of nodes and placements, run twice a second, with no durable state, so a new
 controller simply continues. Load is replicas per byte of capacity, because the catalog does not know groups' sizes;
-free space only vetoes targets and relieves full nodes. A region with a few very large groups will need their sizes.
+free space only vetoes targets and relieves full nodes. A region with a few very large groups will need their sizes;
+`placement-by-bytes.md` has the rule that replaced this one.
 
 Moves need a 10% gain because each change of primary aborts the group's running job attempts. The window of 16 copies
 per node and round limits small groups to 32 a second and node: draining 3,000 empty replicas to three nodes took 37 s,

@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { findRow, saveScreenshots, waitForText } from './browser.js';
+import { findButton, findRow, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
 const { cluster, testPage } = await startSuite([{ name: 'billing' }, { name: 'orders' }]);
@@ -23,4 +23,26 @@ testPage('lists the groups that lack a copy until their node has caught up', 'ov
   await cluster.runLocalCommand('node', 'start', 'north-3');
 
   await row.waitFor({ state: 'hidden' });
+});
+
+testPage('shows the space of a node, and starts and ends its maintenance', 'nodes', async (page) => {
+  const readEndTimes = async () => (await cluster.runCommand('status')).regions.south.maintenance_end_millis_by_node;
+  const row = findRow(page, 'south-2');
+  assert.match(await row.innerText(), /\d [KMGT]iB\s+[\d.]+ [KMGT]iB/);
+  const startMillis = Date.now();
+
+  await row.getByRole('button').click();
+  await page.getByLabel('Hours from now').fill('3');
+  await saveScreenshots(page, 'nodes-maintenance-dialog');
+  await findButton(page, 'Start maintenance').click();
+
+  await waitForText(row, 'Until');
+  await saveScreenshots(page, 'nodes-maintenance');
+  assert.equal(Math.round(((await readEndTimes())['south-2'] - startMillis) / 3_600_000), 3);
+
+  await row.getByRole('button').click();
+  await findButton(page, 'End maintenance').click();
+
+  await waitForText(row, 'Start…');
+  assert.deepEqual(await readEndTimes(), {});
 });

@@ -170,6 +170,19 @@ export class RegionClient {
     return this.#sendChange(`/jobs/${encodeURIComponent(requestId)}/priority`, change);
   }
 
+  /** @param {string} nodeName @param {number} durationSeconds @returns {Promise<Schema<'NodeChangeView'>>} */
+  startMaintenance(nodeName, durationSeconds) {
+    return this.#sendChange(
+      `/nodes/${encodeURIComponent(nodeName)}/maintenance?duration_seconds=${durationSeconds}`,
+      {},
+    );
+  }
+
+  /** @param {string} nodeName @returns {Promise<Schema<'NodeChangeView'>>} */
+  cancelMaintenance(nodeName) {
+    return this.#sendChange(`/nodes/${encodeURIComponent(nodeName)}/maintenance/cancel`, {});
+  }
+
   /** @param {string} collection @param {string} id */
   #findItem(collection, id, suffix = '') {
     return this.#findResource(`/${collection}/${encodeURIComponent(id)}${suffix}`);

@@ -1,16 +1,19 @@
 import { h } from 'preact';
+import { useState } from 'preact/hooks';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge, ItemLink } from '../components/basics.js';
 import { EnsembleNotice } from '../components/health.js';
+import { MaintenanceDialog } from '../components/maintenance-dialog.js';
 import { Page } from '../components/page.js';
 import { renderTable } from '../components/table.js';
-import { formatNumber, NO_VALUE } from '../model/format.js';
+import { formatBytes, formatNumber, formatShortTime, NO_VALUE } from '../model/format.js';
 
 /** @typedef {Schema<'NodeList.NodeView'> & {region: string, isStale: boolean}} NodeRow */
 
 /** @param {import('../app.js').PageProps} props */
 export function NodesPage({ session }) {
   const polls = useRegionPolls(session, (client) => client.listNodes());
+  const [dialogNode, setDialogNode] = useState(/** @type {NodeRow | null} */ (null));
   return h(
     Page,
     { title: 'Nodes', polls },
@@ -32,6 +35,17 @@ export function NodesPage({ session }) {
           renderCell: (node) => h(Badge, { tone: describeState(node).tone }, describeState(node).text),
         },
         {
+          title: 'Maintenance',
+          getValue: (node) => node.maintenance_end_millis,
+          renderCell: (node) => {
+            const endText =
+              node.maintenance_end_millis === null ? null : `Until ${formatShortTime(node.maintenance_end_millis)} UTC`;
+            return session.isOperator && node.storage
+              ? h('button', { onClick: () => setDialogNode(node) }, endText ?? 'Start…')
+              : (endText ?? NO_VALUE);
+          },
+        },
+        {
           title: 'Role',
           getValue: (node) => `${node.storage ? 'Storage' : 'Gateway'}${node.controller ? ', controller' : ''}`,
         },
@@ -49,6 +63,18 @@ export function NodesPage({ session }) {
           renderCell: (node) => formatNumber(node.primary_count),
         },
         {
+          title: 'Used',
+          layout: 'numeric',
+          getValue: (node) => node.space?.used_bytes,
+          renderCell: (node) => formatBytes(node.space?.used_bytes),
+        },
+        {
+          title: 'Free',
+          layout: 'numeric',
+          getValue: (node) => node.space?.free_bytes,
+          renderCell: (node) => formatBytes(node.space?.free_bytes),
+        },
+        {
           title: 'Console and API',
           getValue: (node) => node.api_url,
           renderCell: (node) => h('a', { href: node.api_url }, node.api_url),
@@ -57,6 +83,7 @@ export function NodesPage({ session }) {
       ],
     }),
     h(MissingReplicaTable, { polls }),
+    dialogNode && h(MaintenanceDialog, { session, node: dialogNode, onClose: () => setDialogNode(null) }),
   );
 }
 

@@ -12,15 +12,17 @@ import dev.custody.control.Maintenance.NodeChange;
 import dev.custody.control.Region;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 
-/** Draining and removing nodes, and recovering groups and the region. */
+/** Draining, maintaining and removing nodes, and recovering groups and the region. */
 final class MaintenanceRoutes {
 
     private static final String DRY_RUN = "dry_run";
     private static final String FORCE = "force";
+    private static final String DURATION_SECONDS = "duration_seconds";
 
     private final Region region;
     private final Maintenance maintenance;
@@ -34,14 +36,29 @@ final class MaintenanceRoutes {
         return List.of(
                 createNodeRoute(
                         "drain",
+                        "drain_node",
                         (name, call) -> restrictToCall(call).setDraining(name, true, call.getFlag(DRY_RUN)),
                         DRY_RUN),
                 createNodeRoute(
                         "undrain",
+                        "undrain_node",
                         (name, call) -> restrictToCall(call).setDraining(name, false, call.getFlag(DRY_RUN)),
                         DRY_RUN),
                 createNodeRoute(
+                        "maintenance",
+                        "start_maintenance",
+                        (name, call) -> restrictToCall(call)
+                                .setMaintenance(name, readMaintenanceDuration(call), call.getFlag(DRY_RUN)),
+                        DRY_RUN,
+                        DURATION_SECONDS),
+                createNodeRoute(
+                        "maintenance/cancel",
+                        "cancel_maintenance",
+                        (name, call) -> restrictToCall(call).setMaintenance(name, Duration.ZERO, call.getFlag(DRY_RUN)),
+                        DRY_RUN),
+                createNodeRoute(
                         "remove",
+                        "remove_node",
                         (name, call) ->
                                 restrictToCall(call).removeNode(name, call.getFlag(FORCE), call.getFlag(DRY_RUN)),
                         DRY_RUN,
@@ -56,11 +73,24 @@ final class MaintenanceRoutes {
         return maintenance.restrictToChange(() -> call.beginChange(ChangeScope.REGION));
     }
 
+    private static Duration readMaintenanceDuration(ApiCall call) {
+        long maxSeconds = NodeChangeView.MAX_MAINTENANCE_DURATION.toSeconds();
+        long seconds = call.getInteger(DURATION_SECONDS, 0, maxSeconds);
+        if (seconds == 0) {
+            throw ApiException.createInvalidRequest(
+                    "%s: expected a whole number from 1 to %d".formatted(DURATION_SECONDS, maxSeconds));
+        }
+        return Duration.ofSeconds(seconds);
+    }
+
     private static Route createNodeRoute(
-            String action, BiFunction<String, ApiCall, NodeChange> operation, String... queryParameters) {
+            String pathSuffix,
+            String action,
+            BiFunction<String, ApiCall, NodeChange> operation,
+            String... queryParameters) {
         return Route.createChange(
-                "/v1/nodes/{node}/" + action,
-                action + "_node",
+                "/v1/nodes/{node}/" + pathSuffix,
+                action,
                 call -> {
                     String name =
                             ApiException.validateInput(() -> Names.checkName("node", call.getPathParameter("node")));

@@ -6,6 +6,7 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.Counts;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeList;
+import dev.custody.api.model.NodeSpace;
 import dev.custody.api.model.NodeState;
 import dev.custody.api.model.PairRequest;
 import dev.custody.api.model.RegionStatus;
@@ -157,6 +158,16 @@ final class RegionRoutes {
                 .toList();
         NodeList nodeList = listNodes();
         RegionPair pair = region.findRegionPair();
+        Map<String, NodeSpace> spaceByNode = new TreeMap<>();
+        Map<String, Long> maintenanceEndMillisByNode = new TreeMap<>();
+        for (NodeList.NodeView node : nodeList.nodes()) {
+            if (node.storage() && node.space() != null) {
+                spaceByNode.put(node.name(), node.space());
+            }
+            if (node.maintenanceEndMillis() != null) {
+                maintenanceEndMillisByNode.put(node.name(), node.maintenanceEndMillis());
+            }
+        }
         return new RegionStatus(
                 region.getName(),
                 nodeName,
@@ -167,6 +178,8 @@ final class RegionRoutes {
                 (int) nodeList.nodes().stream().filter(NodeList.NodeView::live).count(),
                 pair == null ? region.getIdentity().featureLevel() : pair.featureLevel(),
                 groupNodesByVersion(),
+                spaceByNode,
+                maintenanceEndMillisByNode,
                 groups.size(),
                 groups.size() - statuses.size(),
                 nodeList.missingReplicas(),
@@ -286,6 +299,11 @@ final class RegionRoutes {
                 state == NodeState.UP,
                 node.storage(),
                 node.draining(),
+                node.maintenanceEndMillis(),
+                state == NodeState.UP && node.live()
+                        ? new NodeSpace(
+                                Math.max(0, node.capacityBytes() - node.availableBytes()), node.availableBytes())
+                        : null,
                 node.name().equals(findControllerName(ensemble)),
                 (encrypted ? "https://" : "http://") + node.apiAddress(),
                 (encrypted ? "nbds://" : "nbd://") + node.nbdAddress(),

@@ -4,6 +4,7 @@ import dev.custody.control.ensemble.RecoveryIds;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState.Phase;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,15 +30,25 @@ final class GroupCreator {
     /** With names of the maximum length, a transaction stays far below ZooKeeper's limit of 1 MiB. */
     private static final int GROUPS_PER_TRANSACTION = 500;
 
+    /** Every node of a standby region creates groups, and must not read all reports for each batch. */
+    private static final Duration MAX_REPORT_AGE = Duration.ofMinutes(1);
+
     private final CuratorFramework curator;
     private final RegionCaches caches;
+    private final StorageReportReader reportReader;
     private final RecoveryFence fence;
     private final Executor executor;
     private final Set<String> requestedNames = ConcurrentHashMap.newKeySet();
     private String loggedFailure = "";
 
     /** {@code executor} has one thread, so that each batch is balanced against those before it. */
-    GroupCreator(CuratorFramework curator, RegionCaches caches, RecoveryFence fence, Executor executor) {
+    GroupCreator(
+            CuratorFramework curator,
+            RegionCaches caches,
+            StorageReportReader reportReader,
+            RecoveryFence fence,
+            Executor executor) {
+        this.reportReader = reportReader;
         this.curator = curator;
         this.caches = caches;
         this.fence = fence;
@@ -117,7 +128,11 @@ final class GroupCreator {
             refreshState();
             checkRegionCanHoldGroups();
             Phase phase = choosePhase();
-            LoadTable loads = new LoadTable(caches.listNodes(), caches.listPlacements());
+            List<Placement> placements = caches.listPlacements();
+            LoadTable loads = LoadTable.createForNewGroups(
+                    caches.listNodes(),
+                    placements,
+                    new CopyTable(placements, reportReader.fetchReports(MAX_REPORT_AGE), List.of()));
             List<String> unplaced = listUnplaced(names);
             for (int start = 0; start < unplaced.size(); start += GROUPS_PER_TRANSACTION) {
                 List<String> batch = unplaced.subList(start, Math.min(unplaced.size(), start + GROUPS_PER_TRANSACTION));

@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,9 @@ public interface Maintenance {
     /** Starts or ends the moving of a node's replicas to other nodes. */
     NodeChange setDraining(String nodeName, boolean draining, boolean dryRun);
 
+    /** Suspends the repair delay of a node for {@code duration} from now. Zero ends its maintenance. */
+    NodeChange setMaintenance(String nodeName, Duration duration, boolean dryRun);
+
     /**
      * Forgets a stopped node, whose replicas are then replaced at once. Its data directory is not touched.
      *
@@ -41,7 +45,7 @@ public interface Maintenance {
      */
     List<String> listStallingNodes(List<Placement> placements);
 
-    /** Returns the cause and the next step for each draining node whose remaining replicas have no target with space. It does not block. */
+    /** Returns the cause and the next step for each draining node whose remaining replicas have no target with space. */
     Map<String, String> describeBlockedDrains();
 
     /**

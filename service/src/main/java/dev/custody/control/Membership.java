@@ -4,11 +4,11 @@ import static dev.custody.control.Znodes.CBOR;
 
 import dev.custody.control.Znodes.Liveness;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.data.Stat;
 
 /** Keeps this node's registration and liveness in the configuration store. */
 record Membership(
@@ -17,7 +17,6 @@ record Membership(
         Supplier<NodeRegistration> currentRegistration,
         LongSupplier availableBytes,
         Supplier<List<String>> unreachableNodes,
-        LargeReplicas largeReplicas,
         WaitingCopies waitingCopies) {
     /** Free space and capacity are published when they have changed by this fraction of the capacity, as every node reads each write. */
     private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
@@ -33,11 +32,8 @@ record Membership(
         featureLevels.raiseLevel();
         String path = Znodes.LIVE + "/" + name;
         Liveness liveness = new Liveness(
-                availableBytes.getAsLong(),
-                unreachableNodes.get(),
-                largeReplicas.collectSizes(),
-                waitingCopies.listSmallestCopies());
-        if (!deleteUnlessOwned(path)) {
+                availableBytes.getAsLong(), unreachableNodes.get(), Map.of(), waitingCopies.listSmallestCopies());
+        if (!StoreClient.deleteUnlessOwned(curator, path)) {
             StoreClient.tryWrite(
                     () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
         } else if (isOutdated(liveness, registration)) {
@@ -50,24 +46,8 @@ record Membership(
         String name = currentRegistration.get().name();
         caches.controllerCandidates().getValues().forEach((childName, nodeName) -> {
             if (nodeName.equals(name)) {
-                deleteUnlessOwned(Znodes.CONTROLLER + "/" + childName);
+                StoreClient.deleteUnlessOwned(curator, Znodes.CONTROLLER + "/" + childName);
             }
-        });
-    }
-
-    /** Returns whether the ephemeral znode exists and belongs to the current session. */
-    private boolean deleteUnlessOwned(String path) {
-        return StoreClient.callStore(() -> {
-            Stat stat = curator.checkExists().forPath(path);
-            if (stat == null) {
-                return false;
-            }
-            if (stat.getEphemeralOwner()
-                    == curator.getZookeeperClient().getZooKeeper().getSessionId()) {
-                return true;
-            }
-            curator.delete().quietly().forPath(path);
-            return false;
         });
     }
 
@@ -83,7 +63,6 @@ record Membership(
         Liveness published = caches.liveNodes().getValues().get(registration.name());
         return published == null
                 || !published.unreachableNodes().equals(current.unreachableNodes())
-                || !published.copyBytesByGroup().equals(current.copyBytesByGroup())
                 || !published.waitingCopies().equals(current.waitingCopies())
                 || Math.abs(published.availableBytes() - current.availableBytes())
                         > registration.capacityBytes() * PUBLISHED_CHANGE_FRACTION;

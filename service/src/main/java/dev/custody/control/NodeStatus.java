@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param rack null if the node shares no failure domain with another
  * @param live whether the node has a ZooKeeper session
  * @param draining whether an operator has ordered its replicas to be moved to other nodes
+ * @param maintenanceEndMillis until when its absence starts no repair, or null if it is not in maintenance
  * @param capacityBytes the size of the file system that holds its data directory
  * @param availableBytes the free space there, as last reported
  * @param replicaCount the groups that it stores or is to receive
@@ -20,6 +21,7 @@ public record NodeStatus(
         boolean live,
         boolean storage,
         boolean draining,
+        @Nullable Long maintenanceEndMillis,
         String apiAddress,
         String nbdAddress,
         String nodeAddress,

@@ -3,13 +3,11 @@ package dev.custody.control;
 import static java.util.stream.Collectors.toSet;
 
 import dev.custody.model.Placement;
-import dev.custody.replication.WaitingCopy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +21,10 @@ final class Rebalancer implements ControllerListener {
 
     private final CuratorFramework curator;
     private final RegionCaches caches;
+    private final StorageReportReader reportReader;
     private final Duration repairDelay;
 
-    /** When this controller first saw each node absent. A new controller starts over, which only delays a repair. */
+    /** When this controller first saw each node absent outside a maintenance. A new controller starts over, which only delays a repair. */
     private final Map<String, Long> absenceStartNanos = new HashMap<>();
 
     private volatile boolean controlling;
@@ -34,17 +33,10 @@ final class Rebalancer implements ControllerListener {
     private volatile boolean isPlanningDue = true;
 
     /** The last input that needed no change. Racks of unequal size make planning slow, since loads never even out. */
-    private @Nullable PlannerInput stableInput;
+    private PlanningRound.@Nullable Input stableInput;
 
-    private record PlannerInput(
-            List<NodeStatus> nodes,
-            Set<String> overdueNodes,
-            List<Placement> placements,
-            Map<UUID, Long> copyBytesByGroup,
-            List<WaitingCopy> waitingCopies,
-            Map<String, Map<UUID, Long>> storedBytesByNode) {}
-
-    Rebalancer(CuratorFramework curator, RegionCaches caches, Duration repairDelay) {
+    Rebalancer(CuratorFramework curator, RegionCaches caches, StorageReportReader reportReader, Duration repairDelay) {
+        this.reportReader = reportReader;
         this.curator = curator;
         this.caches = caches;
         this.repairDelay = repairDelay;
@@ -69,7 +61,7 @@ final class Rebalancer implements ControllerListener {
             isPlanningDue = true;
             return;
         }
-        if (!isPlanningDue) {
+        if (!isPlanningDue && !reportReader.hasUnreadReport()) {
             return;
         }
         // This also waits for the previous round's writes.
@@ -77,28 +69,21 @@ final class Rebalancer implements ControllerListener {
         isPlanningDue = false;
         List<NodeStatus> nodes = caches.listNodesByReachability();
         Set<String> overdueNodes = findOverdueNodes(nodes);
-        if (overdueNodes.size() < absenceStartNanos.size()) {
-            // The repair delay of an absent node is still running.
+        if (nodes.stream().anyMatch(node -> !node.live() && !overdueNodes.contains(node.name()))) {
+            // The repair delay or the maintenance of an absent node is still running.
             isPlanningDue = true;
         }
         List<Placement> placements = caches.listPlacements();
-        var input = new PlannerInput(
+        var input = new PlanningRound.Input(
                 nodes,
                 overdueNodes,
                 placements,
-                caches.collectCopyBytes(placements),
-                caches.collectWaitingCopies(placements),
-                caches.collectStoredBytes());
+                reportReader.fetchReports(Duration.ZERO),
+                caches.collectWaitingCopies(placements));
         if (input.equals(stableInput)) {
             return;
         }
-        List<Placement> changes = ReplicaPlanner.planChanges(
-                nodes,
-                overdueNodes,
-                placements,
-                input.copyBytesByGroup(),
-                input.waitingCopies(),
-                input.storedBytesByNode());
+        List<Placement> changes = ReplicaPlanner.planChanges(input);
         if (changes.isEmpty()) {
             stableInput = input;
         } else {
@@ -120,7 +105,7 @@ final class Rebalancer implements ControllerListener {
     private Set<String> findOverdueNodes(List<NodeStatus> nodes) {
         long nowNanos = System.nanoTime();
         Set<String> absentNames = nodes.stream()
-                .filter(node -> !node.live())
+                .filter(node -> !node.live() && node.maintenanceEndMillis() == null)
                 .map(NodeStatus::name)
                 .collect(toSet());
         absenceStartNanos.keySet().retainAll(absentNames);

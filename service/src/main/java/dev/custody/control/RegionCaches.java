@@ -4,6 +4,7 @@ import static dev.custody.control.Znodes.CBOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.custody.control.Znodes.Liveness;
+import dev.custody.control.Znodes.MaintenanceWindow;
 import dev.custody.control.Znodes.RegionState;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
@@ -12,11 +13,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.curator.framework.CuratorFramework;
+import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the configuration store, with one cache for each entry of {@link Znodes}. */
 record RegionCaches(
@@ -25,6 +26,7 @@ record RegionCaches(
         ZnodeCache<Liveness> liveNodes,
         ZnodeCache<Boolean> drainingNodes,
         ZnodeCache<String> controllerCandidates,
+        ZnodeCache<MaintenanceWindow> maintenanceWindows,
         ZnodeCache<Placement> placements) {
 
     static RegionCaches createCaches(CuratorFramework curator, Consumer<Throwable> fatalHandler) {
@@ -40,6 +42,7 @@ record RegionCaches(
                 factory.createCache(Znodes.LIVE, (data, _) -> CBOR.decode(data, Liveness.class)),
                 factory.createCache(Znodes.DRAINING, (_, _) -> true),
                 factory.createCache(Znodes.CONTROLLER, (data, _) -> new String(data, UTF_8)),
+                factory.createCache(Znodes.MAINTENANCE, (data, _) -> CBOR.decode(data, MaintenanceWindow.class)),
                 new ZnodeCache<>(
                         curator,
                         Znodes.GROUPS,
@@ -49,7 +52,7 @@ record RegionCaches(
     }
 
     List<ZnodeCache<?>> listCaches() {
-        return List.of(region, nodes, liveNodes, drainingNodes, controllerCandidates, placements);
+        return List.of(region, nodes, liveNodes, drainingNodes, controllerCandidates, maintenanceWindows, placements);
     }
 
     /** Blocks until the caches hold everything that was committed before this call. */
@@ -91,30 +94,6 @@ record RegionCaches(
                 <= reports.size() - 1);
     }
 
-    /** Returns the largest size that a live in-sync member has published for each group. See {@link LargeReplicas}. */
-    Map<UUID, Long> collectCopyBytes(List<Placement> groupPlacements) {
-        Map<String, Liveness> reports = liveNodes.getValues();
-        Map<UUID, Long> copyBytesByGroup = new HashMap<>();
-        for (Placement placement : groupPlacements) {
-            for (NodeId member : placement.inSync()) {
-                Liveness report = reports.get(member.name());
-                Long byteCount =
-                        report == null ? null : report.copyBytesByGroup().get(placement.groupId());
-                if (byteCount != null) {
-                    copyBytesByGroup.merge(placement.groupId(), byteCount, Math::max);
-                }
-            }
-        }
-        return copyBytesByGroup;
-    }
-
-    /** Returns the sizes that each live node has published, including those of copies that are out of sync. */
-    Map<String, Map<UUID, Long>> collectStoredBytes() {
-        Map<String, Map<UUID, Long>> storedBytesByNode = new HashMap<>();
-        liveNodes.getValues().forEach((name, report) -> storedBytesByNode.put(name, report.copyBytesByGroup()));
-        return storedBytesByNode;
-    }
-
     /** Returns the reports of each group's present primary. */
     List<WaitingCopy> collectWaitingCopies(List<Placement> groupPlacements) {
         Map<String, Liveness> reports = liveNodes.getValues();
@@ -149,6 +128,7 @@ record RegionCaches(
                             liveness != null && isReachable.test(node.name()),
                             node.storage(),
                             drainingNodes.getValues().containsKey(node.name()),
+                            findMaintenanceEndMillis(node.name()),
                             node.apiAddress(),
                             node.nbdAddress(),
                             node.nodeAddress(),
@@ -160,6 +140,11 @@ record RegionCaches(
                             node.driverNames());
                 })
                 .toList();
+    }
+
+    private @Nullable Long findMaintenanceEndMillis(String nodeName) {
+        MaintenanceWindow window = maintenanceWindows.getValues().get(nodeName);
+        return window == null || window.endMillis() <= System.currentTimeMillis() ? null : window.endMillis();
     }
 
     private static Placement decodePlacement(byte[] data, int version) {

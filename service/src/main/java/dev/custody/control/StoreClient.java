@@ -16,6 +16,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.common.ZKConfig;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the ZooKeeper client, and turns its failures into {@link RegionException}. */
@@ -90,6 +91,22 @@ final class StoreClient {
                     | KeeperException.NoNodeException conflict) {
                 return false;
             }
+        });
+    }
+
+    /** Returns whether the ephemeral znode exists and belongs to the current session. */
+    static boolean deleteUnlessOwned(CuratorFramework curator, String path) {
+        return StoreClient.callStore(() -> {
+            Stat stat = curator.checkExists().forPath(path);
+            if (stat == null) {
+                return false;
+            }
+            if (stat.getEphemeralOwner()
+                    == curator.getZookeeperClient().getZooKeeper().getSessionId()) {
+                return true;
+            }
+            curator.delete().quietly().forPath(path);
+            return false;
         });
     }
 

@@ -31,6 +31,12 @@ final class Znodes {
     /** Has an empty child per node whose replicas are to be moved away. */
     static final String DRAINING = "/draining";
 
+    /** Has a {@link MaintenanceWindow} per node for which an operator has suspended the repair delay. An expired one may remain. */
+    static final String MAINTENANCE = "/maintenance";
+
+    /** Has an ephemeral {@link StorageReport} per running node. It has no cache; see {@link StorageReportReader}. */
+    static final String REPORTS = "/reports";
+
     /** Has the controller election's ephemeral sequential children, each holding its node's name. */
     static final String CONTROLLER = "/controller";
 
@@ -65,7 +71,7 @@ final class Znodes {
 
     /**
      * @param unreachableNodes those from which the node receives nothing on its node port
-     * @param copyBytesByGroup see {@link LargeReplicas}
+     * @param copyBytesByGroup unused; the records of 0.3.0 have it, and outlast an upgrade until their sessions expire
      * @param waitingCopies see {@link WaitingCopies}
      */
     record Liveness(
@@ -79,6 +85,8 @@ final class Znodes {
             waitingCopies = Objects.requireNonNullElse(waitingCopies, List.of());
         }
     }
+
+    record MaintenanceWindow(@Stored("endMillis") long endMillis) {}
 
     private Znodes() {}
 

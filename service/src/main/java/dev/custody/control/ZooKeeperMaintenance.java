@@ -1,7 +1,6 @@
 package dev.custody.control;
 
 import static dev.custody.control.RegionException.createRefusal;
-import static java.util.Objects.requireNonNull;
 
 import dev.custody.control.ensemble.EmbeddedMember;
 import dev.custody.control.ensemble.Ensemble;
@@ -14,13 +13,16 @@ import dev.custody.model.Placement;
 import dev.custody.replication.CopyReport;
 import dev.custody.replication.GroupRecovery;
 import dev.custody.replication.WaitingCopy;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,7 @@ import org.slf4j.LoggerFactory;
 record ZooKeeperMaintenance(
         CuratorFramework curator,
         RegionCaches caches,
+        StorageReportReader reportReader,
         GroupCreator groupCreator,
         EnsembleAccess ensembleAccess,
         CopySurveyor surveyor,
@@ -44,7 +47,8 @@ record ZooKeeperMaintenance(
 
     @Override
     public Maintenance restrictToChange(Supplier<@Nullable Integer> newCheckChange) {
-        return new ZooKeeperMaintenance(curator, caches, groupCreator, ensembleAccess, surveyor, newCheckChange);
+        return new ZooKeeperMaintenance(
+                curator, caches, reportReader, groupCreator, ensembleAccess, surveyor, newCheckChange);
     }
 
     @Override
@@ -53,14 +57,12 @@ record ZooKeeperMaintenance(
         int version;
         do {
             version = synchronizeMembership();
-            if (!caches.nodes().getValues().containsKey(nodeName)) {
-                throw createRefusal("node %s is not registered; see `custody node list`".formatted(nodeName));
-            }
+            checkRegistered(nodeName);
             replicaCount = countReplicas(nodeName);
             if (draining && !isDraining(nodeName) && (replicaCount > 0 || isCandidate(nodeName))) {
                 checkEnoughNodesRemain(nodeName, true);
             }
-        } while (!dryRun && !tryChangeMembership(version, nodeName, draining, false));
+        } while (!dryRun && !tryChangeMembership(version, () -> planDraining(nodeName, draining)));
         String message = (draining
                         ? "node %s has %d replicas to move to other nodes"
                         : "node %s accepts replicas, and has %d")
@@ -71,6 +73,32 @@ record ZooKeeperMaintenance(
                 dryRun ? isDraining(nodeName) : draining,
                 replicaCount,
                 blockage == null ? message : message + ", but " + blockage);
+    }
+
+    @Override
+    public NodeChange setMaintenance(String nodeName, Duration duration, boolean dryRun) {
+        Instant endTime = Instant.now().plus(duration);
+        byte[] window = Znodes.CBOR.encode(new Znodes.MaintenanceWindow(endTime.toEpochMilli()));
+        int version;
+        do {
+            version = synchronizeMembership();
+            checkRegistered(nodeName);
+        } while (!dryRun
+                && !tryChangeMembership(version, () -> {
+                    List<CuratorOp> operations =
+                            new ArrayList<>(planDeletions(nodeName, List.of(caches.maintenanceWindows())));
+                    if (duration.isPositive()) {
+                        operations.add(
+                                curator.transactionOp().create().forPath(Znodes.MAINTENANCE + "/" + nodeName, window));
+                    }
+                    return operations;
+                }));
+        String message = duration.isPositive()
+                ? "node %s is in maintenance until %s; its absence starts no repair before then, unless a group has one copy left"
+                        .formatted(nodeName, endTime.truncatedTo(ChronoUnit.SECONDS))
+                : "node %s is not in maintenance; its replicas are rebuilt if it is down for repair_delay from now on"
+                        .formatted(nodeName);
+        return new NodeChange(nodeName, isDraining(nodeName), countReplicas(nodeName), message);
     }
 
     @Override
@@ -98,7 +126,12 @@ record ZooKeeperMaintenance(
             if (isMember && !force) {
                 checkQuorumSurvivesFailure(nodeName);
             }
-        } while (!dryRun && !tryChangeMembership(version, nodeName, false, true));
+        } while (!dryRun
+                && !tryChangeMembership(
+                        version,
+                        () -> planDeletions(
+                                nodeName,
+                                List.of(caches.drainingNodes(), caches.maintenanceWindows(), caches.nodes()))));
         String message = "node %s leaves the region, and %d replicas are rebuilt on other nodes"
                 .formatted(nodeName, replicaCount);
         if (isMember) {
@@ -185,39 +218,19 @@ record ZooKeeperMaintenance(
                 .toList();
     }
 
-    /** Plans as if no copy were in progress, because a move that only waits for its turn needs no operator. */
+    /** Ignores the copies in progress, because a move that only waits for its turn needs no operator. */
     private boolean isDrainBlocked(String nodeName, List<NodeStatus> nodes) {
         List<Placement> placements = caches.listPlacements().stream()
                 .filter(placement -> placement.replicas().contains(nodeName))
                 .toList();
-        Map<UUID, Placement> idlePlacements = new HashMap<>();
-        for (Placement placement : placements) {
-            idlePlacements.put(
-                    placement.groupId(),
-                    new Placement(
-                                    placement.groupId(),
-                                    placement.groupName(),
-                                    0,
-                                    placement.homeNode(),
-                                    placement.replicas(),
-                                    0,
-                                    0,
-                                    null,
-                                    List.of())
-                            .withRecovery(placement.recovery()));
+        if (placements.isEmpty()) {
+            return false;
         }
-        return !placements.isEmpty()
-                && ReplicaPlanner.planChanges(
-                                nodes,
-                                Set.of(),
-                                List.copyOf(idlePlacements.values()),
-                                caches.collectCopyBytes(placements),
-                                List.of(),
-                                Map.of())
-                        .stream()
-                        .allMatch(change -> change.replicas()
-                                .containsAll(requireNonNull(idlePlacements.get(change.groupId()))
-                                        .replicas()));
+        LoadTable loads = LoadTable.createForMoves(
+                nodes, List.of(), new CopyTable(placements, reportReader.fetchReports(Duration.ZERO), List.of()));
+        return placements.stream()
+                .noneMatch(placement -> loads.listBestTargets(placement, List.of()).stream()
+                        .anyMatch(target -> target.live() && loads.acceptsCopy(placement, target)));
     }
 
     @Override
@@ -274,7 +287,7 @@ record ZooKeeperMaintenance(
         return new RegionRecoveryResult(plan.lostMembers(), plan.message());
     }
 
-    /** Returns the version of {@link Znodes#DRAINING}, which every drain and removal raises. The caches are at least as new. */
+    /** Returns the version of {@link Znodes#DRAINING}, which every change of a node raises. The caches are at least as new. */
     private int synchronizeMembership() {
         QuorumBarrier.awaitCommittedWrites(curator);
         int version = StoreClient.callStore(() -> curator.checkExists().forPath(Znodes.DRAINING))
@@ -283,26 +296,44 @@ record ZooKeeperMaintenance(
         return version;
     }
 
-    /** Returns false, having changed nothing, if another drain or removal has followed {@code version}. */
-    private boolean tryChangeMembership(int version, String nodeName, boolean draining, boolean removesNode) {
-        String drainingPath = Znodes.DRAINING + "/" + nodeName;
+    /** Returns false, having changed nothing, if another change of a node has followed {@code version}. */
+    private boolean tryChangeMembership(int version, Callable<List<CuratorOp>> planOperations) {
         boolean changed = new ZooKeeperChangeRequestCounter(curator).tryWriteAll(checkChange, () -> {
-            List<CuratorOp> operations = new ArrayList<>();
-            operations.add(
+            List<CuratorOp> operations = new ArrayList<>(planOperations.call());
+            operations.addFirst(
                     curator.transactionOp().setData().withVersion(version).forPath(Znodes.DRAINING));
-            if (draining != isDraining(nodeName)) {
-                operations.add(
-                        draining
-                                ? curator.transactionOp().create().forPath(drainingPath)
-                                : curator.transactionOp().delete().forPath(drainingPath));
-            }
-            if (removesNode && caches.nodes().getValues().containsKey(nodeName)) {
-                operations.add(curator.transactionOp().delete().forPath(Znodes.NODES + "/" + nodeName));
-            }
             return operations;
         });
         caches.synchronizeAll();
         return changed;
+    }
+
+    private List<CuratorOp> planDraining(String nodeName, boolean draining) throws Exception {
+        if (!draining) {
+            return planDeletions(nodeName, List.of(caches.drainingNodes()));
+        }
+        return isDraining(nodeName)
+                ? List.of()
+                : List.of(curator.transactionOp().create().forPath(Znodes.DRAINING + "/" + nodeName));
+    }
+
+    /** Returns the operations that delete the node's znode from each of {@code nodeCaches} that has one. */
+    private List<CuratorOp> planDeletions(String nodeName, List<ZnodeCache<?>> nodeCaches) throws Exception {
+        List<CuratorOp> operations = new ArrayList<>();
+        for (ZnodeCache<?> cache : nodeCaches) {
+            if (cache.getValues().containsKey(nodeName)) {
+                operations.add(curator.transactionOp()
+                        .delete()
+                        .forPath(cache.getParentPaths().getFirst() + "/" + nodeName));
+            }
+        }
+        return operations;
+    }
+
+    private void checkRegistered(String nodeName) {
+        if (!caches.nodes().getValues().containsKey(nodeName)) {
+            throw createRefusal("node %s is not registered; see `custody node list`".formatted(nodeName));
+        }
     }
 
     private boolean isDraining(String nodeName) {

@@ -3,13 +3,14 @@ package dev.custody.control;
 import dev.custody.control.Znodes.RegionState;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.MemberSelector;
+import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.Catalog;
+import dev.custody.replication.StoredCopy;
 import dev.custody.replication.WaitingCopy;
 import dev.custody.runtime.EventLoop;
-import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.Collection;
@@ -25,7 +26,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.state.ConnectionState;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final RegionCaches caches;
     private final Pairing pairing;
     private final Membership membership;
-    private final LargeReplicas largeReplicas;
+    private final StorageReporter reporter;
+    private final StorageReportReader reportReader;
     private final WaitingCopies waitingCopies = new WaitingCopies();
     private final RecoveryFence fence;
     private final GroupCreator groupCreator;
@@ -74,17 +75,12 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         caches = RegionCaches.createCaches(curator, fatalHandler);
         pairing = new Pairing(curator, caches);
         NodeRegistration registration = currentRegistration.get();
-        largeReplicas = new LargeReplicas(registration.capacityBytes());
+        reporter = new StorageReporter(curator, registration.capacityBytes());
+        reportReader = new StorageReportReader(curator, caches);
         membership = new Membership(
-                curator,
-                caches,
-                currentRegistration,
-                availableBytes,
-                () -> unreachableNodes,
-                largeReplicas,
-                waitingCopies);
+                curator, caches, currentRegistration, availableBytes, () -> unreachableNodes, waitingCopies);
         fence = new RecoveryFence(curator, caches);
-        groupCreator = new GroupCreator(curator, caches, fence, placementWorker);
+        groupCreator = new GroupCreator(curator, caches, reportReader, fence, placementWorker);
         election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);
     }
 
@@ -117,17 +113,19 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
             if (state.isConnected()) {
                 fence.recordReconnection();
                 sessionWorker.execute(this::publishNode);
+                sessionWorker.execute(reporter::recordReconnection);
                 placementWorker.execute(fence::fencePlacements);
             }
         });
         sessionWorker.scheduleRepeatedly(PUBLISH_INTERVAL, this::publishNode);
+        sessionWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, reporter::publishReport);
         fence.recordReconnection();
         placementWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, fence::fencePlacements);
     }
 
     /** Makes this node a candidate. As the controller, it replaces nodes that are absent for {@code repairDelay}. */
     public void startElection(Duration repairDelay) {
-        Rebalancer rebalancer = new Rebalancer(curator, caches, repairDelay);
+        Rebalancer rebalancer = new Rebalancer(curator, caches, reportReader, repairDelay);
         election.addListener(rebalancer);
         placementWorker.scheduleRepeatedly(Rebalancer.ROUND_INTERVAL, rebalancer::runRound);
         election.setCandidacy(true);
@@ -140,7 +138,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     }
 
     public Maintenance createMaintenance(EnsembleAccess ensembleAccess, CopySurveyor surveyor) {
-        return new ZooKeeperMaintenance(curator, caches, groupCreator, ensembleAccess, surveyor, () -> null);
+        return new ZooKeeperMaintenance(
+                curator, caches, reportReader, groupCreator, ensembleAccess, surveyor, () -> null);
     }
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
@@ -164,16 +163,12 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
                         .toList()));
     }
 
-    /** Publishes the sizes of a shard's large replicas, for the controller's choice of nodes. {@code loop} owns {@code store}. */
-    public void followReplicaSizes(int shardIndex, EventLoop loop, ShardStore store) {
-        loop.scheduleRepeatedly(
-                PUBLISH_INTERVAL,
-                () -> setReplicaSizes(
-                        shardIndex,
-                        store.listGroups().stream()
-                                .collect(Collectors.toMap(
-                                        groupId -> groupId,
-                                        groupId -> store.openGroup(groupId).estimateCopyBytes()))));
+    /** Reports a shard's copies to the controller. Call it on {@code loop}, where {@code copies} runs. */
+    public void followStoredCopies(
+            NodeId localNode, int shardIndex, EventLoop loop, Supplier<List<StoredCopy>> copies) {
+        Runnable recordCopies = () -> setStoredCopies(localNode, shardIndex, copies.get());
+        recordCopies.run();
+        loop.scheduleRepeatedly(PUBLISH_INTERVAL, recordCopies);
     }
 
     /** Publishes a shard's copies that wait for space, so that the controller chooses other nodes. {@code copies} runs on {@code loop}. */
@@ -189,12 +184,16 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         return caches;
     }
 
-    void setReplicaSizes(int shardIndex, Map<UUID, Long> copyBytesByGroup) {
-        largeReplicas.recordSizes(shardIndex, copyBytesByGroup);
+    void setStoredCopies(NodeId localNode, int shardIndex, List<StoredCopy> copies) {
+        reporter.recordCopies(localNode, shardIndex, copies);
     }
 
+    /** A change is published at once, because the repair delay of a returned node runs until most others have done so. */
     void setUnreachableNodes(List<String> nodeNames) {
-        unreachableNodes = nodeNames;
+        if (!nodeNames.equals(unreachableNodes)) {
+            unreachableNodes = nodeNames;
+            sessionWorker.execute(this::publishNode);
+        }
     }
 
     /** Calls {@code listener}, which must not block, now and whenever the nodes of either region may have changed. */
@@ -374,14 +373,14 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         membership.deleteStaleCandidacies();
     }
 
-    /** The paths are created in order, so the last one exists only if all do. */
+    /** A cache's paths are created in order, so its last one exists only if all do. */
     private void createParentZnodes() {
-        List<String> paths = caches.listCaches().stream()
-                .flatMap(cache -> cache.getParentPaths().stream())
-                .toList();
-        if (StoreClient.callStore(() -> curator.checkExists().forPath(paths.getLast()) == null)) {
-            paths.forEach(path -> StoreClient.tryWrite(
-                    () -> curator.create().creatingParentsIfNeeded().forPath(path)));
+        for (ZnodeCache<?> cache : caches.listCaches()) {
+            List<String> paths = cache.getParentPaths();
+            if (StoreClient.callStore(() -> curator.checkExists().forPath(paths.getLast()) == null)) {
+                paths.forEach(path -> StoreClient.tryWrite(
+                        () -> curator.create().creatingParentsIfNeeded().forPath(path)));
+            }
         }
     }
 

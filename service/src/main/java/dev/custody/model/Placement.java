@@ -138,6 +138,11 @@ public record Placement(
                 .toList();
     }
 
+    /** Returns whether the in-sync set names the node, under any boot. */
+    public boolean hasMember(String nodeName) {
+        return inSync.stream().anyMatch(member -> member.name().equals(nodeName));
+    }
+
     private static List<String> listVerifiedNames(List<NodeId> members) {
         return members.stream().filter(NodeId::namesBoot).map(NodeId::name).toList();
     }

@@ -211,7 +211,8 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         instruments.addHungDiskDetector(shard.getReplicaManager()::isDiskHung);
         instruments.addWaitTimes(shard.getWriteWaitTimes(), transfers.getWaitTimes());
         shutdown.addShard(loop, shard.getReplicaManager());
-        region.followReplicaSizes(shardIndex, loop, store);
+        region.followStoredCopies(
+                regionNetwork.getLocalNode(), shardIndex, loop, shard.getReplicaManager()::listStoredCopies);
         region.followWaitingCopies(shardIndex, loop, shard.getReplicaManager()::listWaitingCopies);
         if (shardIndex == 0) {
             region.startPeerDirectory(loop, linkNetwork);

@@ -9,6 +9,7 @@ import dev.custody.storage.GroupStore;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
@@ -37,6 +38,7 @@ final class LocalCopy {
     private final StateMachine.Factory factory;
     private final StateMachine stateMachine;
     private final Runnable damageListener;
+    private final WriteRateMeter writeRateMeter = new WriteRateMeter();
     private DurableState state;
     private long retainedIndex = -1;
 
@@ -91,6 +93,11 @@ final class LocalCopy {
 
     boolean isKept() {
         return state.kept();
+    }
+
+    StoredCopy describeStorage(Duration uptime) {
+        return new StoredCopy(
+                groupId, store.estimateCopyBytes(), isComplete() && !isDamaged(), writeRateMeter.measureRate(uptime));
     }
 
     void setKept(boolean kept) {
@@ -150,6 +157,9 @@ final class LocalCopy {
             }
             if (entry.command().length > 0) {
                 stateMachine.apply(entry);
+            }
+            if (entry.blocks() != null) {
+                writeRateMeter.recordWrite(entry.blocks().getByteCount());
             }
             store.setAppliedIndex(entry.index());
             afterEachEntry.run();

@@ -26,6 +26,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -109,6 +110,13 @@ public final class ReplicaManager {
                 .filter(placement -> placement.inSync().contains(context.localNode()))
                 .filter(placement -> countRemainingMembers(placement) >= Placements.getMinInSyncCount(placement))
                 .count();
+    }
+
+    public List<StoredCopy> listStoredCopies() {
+        Duration uptime = FailureDetector.TICK_INTERVAL.multipliedBy(context.getTickCount());
+        return replicas.values().stream()
+                .map(replica -> replica.getCopy().describeStorage(uptime))
+                .toList();
     }
 
     /** Lists the copies that wait for space, of the groups whose primary is here. */

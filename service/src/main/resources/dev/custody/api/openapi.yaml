@@ -208,6 +208,33 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/NodeChangeView'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{node}/maintenance:
+    post:
+      operationId: startMaintenance
+      summary: Let a node be down without a repair
+      description: >-
+        It replaces any earlier maintenance of the node. A group with one copy left is repaired regardless.
+      parameters:
+        - $ref: '#/components/parameters/NodeName'
+        - $ref: '#/components/parameters/DryRun'
+        - $ref: '#/components/parameters/DurationSeconds'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/NodeChangeView'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/nodes/{node}/maintenance/cancel:
+    post:
+      operationId: cancelMaintenance
+      summary: End a node's maintenance
+      parameters:
+        - $ref: '#/components/parameters/NodeName'
+        - $ref: '#/components/parameters/DryRun'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/NodeChangeView'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/nodes/{node}/remove:
     post:
       operationId: removeNode
@@ -524,6 +551,11 @@ components:
       in: query
       description: Create a deleted group again although its former clients could reconnect
       schema: {type: boolean, default: false}
+    DurationSeconds:
+      name: duration_seconds
+      in: query
+      required: true
+      schema: {type: integer, minimum: 1, maximum: 604800}
     ForceRemoval:
       name: force
       in: query
@@ -1276,6 +1308,12 @@ components:
         group: {type: string}
         in_sync_count: {type: integer}
         out_of_sync_nodes: {type: array, items: {type: string}, description: Its replicas that are down or catching up or being rebuilt}
+    NodeSpace:
+      description: The volume that holds a node's data directory, to within 0.5% of its size
+      type: object
+      properties:
+        used_bytes: {type: integer, format: int64}
+        free_bytes: {type: integer, format: int64, description: It includes the node's reserve}
     NodeList:
       type: object
       properties:
@@ -1292,6 +1330,8 @@ components:
         live: {type: boolean, description: Whether the state is up}
         storage: {type: boolean}
         draining: {type: boolean}
+        maintenance_end_millis: {type: [integer, 'null'], format: int64, description: Null unless the node is in maintenance}
+        space: {oneOf: [{$ref: '#/components/schemas/NodeSpace'}, {type: 'null'}], description: Null unless the node is up}
         controller: {type: boolean}
         api_url: {type: string}
         nbd_url: {type: string}
@@ -1379,6 +1419,11 @@ components:
           type: object
           additionalProperties: {type: array, items: {type: string}}
           description: By the release that they last ran, which is "unknown" before 0.4.0
+        space_by_node:
+          type: object
+          additionalProperties: {$ref: '#/components/schemas/NodeSpace'}
+          description: Of the storage nodes that are up
+        maintenance_end_millis_by_node: {type: object, additionalProperties: {type: integer, format: int64}}
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
         missing_replicas: {type: array, items: {$ref: '#/components/schemas/MissingReplica'}}

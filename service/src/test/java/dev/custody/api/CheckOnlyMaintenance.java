@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import dev.custody.control.Maintenance;
 import dev.custody.model.Placement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,11 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
 
     @Override
     public NodeChange setDraining(String nodeName, boolean draining, boolean dryRun) {
+        throw runCheck();
+    }
+
+    @Override
+    public NodeChange setMaintenance(String nodeName, Duration duration, boolean dryRun) {
         throw runCheck();
     }
 

@@ -230,6 +230,7 @@ final class FakeRegion implements Region, GroupClient {
                 true,
                 true,
                 false,
+                null,
                 "host:1",
                 "host:2",
                 "host:3",

@@ -13,6 +13,7 @@ import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.MissingReplica;
+import dev.custody.api.model.NodeSpace;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -205,6 +206,8 @@ class GroupRoutesTest {
                         1,
                         1,
                         Map.of("0.4.0", List.of("north-1")),
+                        Map.of("north-1", new NodeSpace(0, 0)),
+                        Map.of(),
                         3,
                         1,
                         api.monitor.missingReplicas,

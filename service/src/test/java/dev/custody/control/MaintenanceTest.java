@@ -11,9 +11,11 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState;
+import dev.custody.model.Shards;
 import dev.custody.replication.CopyReport;
 import dev.custody.replication.GroupRecovery;
 import dev.custody.replication.ReplicationMessage.LogReport;
+import dev.custody.replication.StoredCopy;
 import dev.custody.replication.WaitingCopy;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.ZooKeeper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,22 +147,61 @@ class MaintenanceTest {
     }
 
     @Test
-    void publishesRoundedSizesOfLargeReplicasOfInSyncMembers() throws InterruptedException {
-        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
-        UUID groupId = createLedGroup(nodes.getFirst()).groupId();
-        ZooKeeperRegion spare = region.startNode("n4");
-        long unitBytes = (1L << 40) / 100;
+    void reportsLargestCopiesAgainAfterSessionExpiry() throws Exception {
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(2);
+        var reader = new StorageReportReader(
+                nodes.getLast().getCurator(), nodes.getLast().getCaches());
+        List<StoredCopy> copies = LongStream.range(0, 2 * StorageReporter.MAX_COPY_COUNT)
+                .mapToObj(index -> new StoredCopy(new UUID(1, index), (1L << 40) - index, true, 1L << 33))
+                .toList();
+        List<StorageReport> expectedReports =
+                List.of(new StorageReport(new NodeId("n1", 1), copies.subList(0, StorageReporter.MAX_COPY_COUNT)));
+        assertThat(reader.fetchReports(Duration.ZERO)).isEmpty();
 
-        spare.setReplicaSizes(0, Map.of(groupId, 50 * unitBytes));
-        nodes.get(0).setReplicaSizes(0, Map.of(groupId, 2 * unitBytes));
-        nodes.get(1).setReplicaSizes(0, Map.of(groupId, 2 * unitBytes + 1, UUID.randomUUID(), unitBytes - 1));
-
-        RegionCaches caches = spare.getCaches();
+        reportCopies(nodes.getFirst(), "n1", copies);
         await().atMost(TestEnsemble.TIMEOUT)
-                .untilAsserted(() -> assertThat(caches.liveNodes().getValues().values())
-                        .flatExtracting(report -> report.copyBytesByGroup().values())
-                        .containsExactlyInAnyOrder(2 * unitBytes, 3 * unitBytes, 50 * unitBytes));
-        assertThat(caches.collectCopyBytes(caches.listPlacements())).isEqualTo(Map.of(groupId, 3 * unitBytes));
+                .until(() -> reader.fetchReports(Duration.ZERO).equals(expectedReports));
+        assertThat(reader.hasUnreadReport()).isFalse();
+
+        ZooKeeper handle = nodes.getFirst().getCurator().getZookeeperClient().getZooKeeper();
+        handle.getTestable().injectSessionExpiration();
+
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(
+                        () -> nodes.getLast().getCurator().checkExists().forPath(Znodes.REPORTS + "/n1"),
+                        stat -> stat != null && stat.getEphemeralOwner() != handle.getSessionId());
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> reader.fetchReports(Duration.ZERO).equals(expectedReports));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void repairsOnlyAfterMaintenanceIsCancelledOrExpires(int remainingMillis) throws InterruptedException {
+        region.setRepairDelay(Duration.ZERO);
+        List<ZooKeeperRegion> nodes = region.startPairedNodes(3);
+        ZooKeeperRegion node = nodes.getFirst();
+        createLedGroup(node);
+        region.startNode("n4");
+        Maintenance maintenance = createMaintenance(node);
+        maintenance.setMaintenance("n3", Duration.ofHours(2), true);
+        assertThat(node.listNodes())
+                .extracting(NodeStatus::maintenanceEndMillis)
+                .containsOnlyNulls();
+
+        maintenance.setMaintenance("n3", Duration.ofHours(2), false);
+        stopNode(nodes, 2);
+        await().during(Rebalancer.ROUND_INTERVAL.multipliedBy(3))
+                .until(() -> node.findPlacement(GROUP_NAME).replicas().contains("n3"));
+
+        maintenance.setMaintenance("n3", Duration.ofMillis(remainingMillis), false);
+        await().atMost(TestEnsemble.TIMEOUT)
+                .until(() -> node.findPlacement(GROUP_NAME).replicas().contains("n4"));
+    }
+
+    private static void reportCopies(ZooKeeperRegion node, String nodeName, List<StoredCopy> copies) {
+        for (int shardIndex = 0; shardIndex < Shards.COUNT; shardIndex++) {
+            node.setStoredCopies(new NodeId(nodeName, 1), shardIndex, shardIndex == 0 ? copies : List.of());
+        }
     }
 
     @Test
@@ -241,7 +283,7 @@ class MaintenanceTest {
         caches.listCaches().forEach(ZnodeCache::reloadValues);
         var fence = new RecoveryFence(curator, caches);
         fence.fencePlacements();
-        var creator = new GroupCreator(curator, caches, fence, Runnable::run);
+        var creator = new GroupCreator(curator, caches, new StorageReportReader(curator, caches), fence, Runnable::run);
         region.recoverStore();
         await().atMost(TestEnsemble.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
             caches.listCaches().forEach(ZnodeCache::reloadValues);
@@ -536,10 +578,10 @@ class MaintenanceTest {
     void namesDrainOnlyWhileItsReplicaFitsOnNoOtherNode() throws InterruptedException {
         ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
         UUID groupId = createLedGroup(node).groupId();
-        node.setReplicaSizes(0, Map.of(groupId, 1L << 40));
+        reportCopies(node, "n1", List.of(new StoredCopy(groupId, 1L << 40, true, 0)));
+        var reader = new StorageReportReader(node.getCurator(), node.getCaches());
         await().atMost(TestEnsemble.TIMEOUT)
-                .until(() ->
-                        node.getCaches().collectCopyBytes(node.listPlacements()).containsKey(groupId));
+                .until(() -> !reader.fetchReports(Duration.ZERO).isEmpty());
         region.startNode("n4");
         Maintenance maintenance = createMaintenance(node);
         assertThat(maintenance.describeBlockedDrains()).isEmpty();
@@ -548,11 +590,9 @@ class MaintenanceTest {
                 .contains("has space for 1 of its replicas", "Next: free space");
         assertThat(maintenance.describeBlockedDrains()).containsOnlyKeys("n3");
 
-        node.setReplicaSizes(0, Map.of());
+        reportCopies(node, "n1", List.of(new StoredCopy(groupId, 1L << 30, true, 0)));
         await().atMost(TestEnsemble.TIMEOUT)
-                .until(() ->
-                        node.getCaches().collectCopyBytes(node.listPlacements()).isEmpty());
-        assertThat(maintenance.describeBlockedDrains()).isEmpty();
+                .until(() -> maintenance.describeBlockedDrains().isEmpty());
     }
 
     @Test

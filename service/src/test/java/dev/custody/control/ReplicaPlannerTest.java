@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.replication.StoredCopy;
 import dev.custody.replication.WaitingCopy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,10 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaPlannerTest {
-    private static final long CAPACITY_BYTES = 1000;
+    private static final long CAPACITY_BYTES = 1000L << 20;
     private static final long MIB = 1 << 20;
     private static final int MAX_ROUND_COUNT = 1000;
 
@@ -33,6 +33,9 @@ class ReplicaPlannerTest {
     private final List<WaitingCopy> waitingCopies = new ArrayList<>();
     private final Map<String, Map<UUID, Long>> storedBytesByNode = new HashMap<>();
     private final Set<String> overdueNodes = new HashSet<>();
+    private final Set<String> unreportedNodes = new HashSet<>();
+    private final Map<UUID, Long> writeRateByGroup = new HashMap<>();
+    private long reportedBootId = 1;
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 7, 64})
@@ -86,7 +89,7 @@ class ReplicaPlannerTest {
         putNode("large", true, false, 2 * CAPACITY_BYTES, 2 * CAPACITY_BYTES);
         planChanges().forEach(change -> placements.put(change.groupName(), change));
         planChanges().forEach(change -> placements.put(change.groupName(), change));
-        assertThat(countReplicas("large")).isEqualTo(ReplicaPlanner.MAX_INCOMING_COPY_COUNT);
+        assertThat(countReplicas("large")).isEqualTo(LoadTable.MAX_INCOMING_COPY_COUNT);
 
         List.copyOf(placements.values()).forEach(this::completeChange);
         runUntilStable();
@@ -96,26 +99,137 @@ class ReplicaPlannerTest {
     }
 
     @Test
-    void relievesFullNodeOneReplicaAtATimeAndDoesNotRefillIt() {
-        createRegion(5, 100);
-        putNode("n0", true, false, CAPACITY_BYTES, 90);
-        for (int roundIndex = 0; roundIndex < 20; roundIndex++) {
-            planChanges().forEach(this::completeChange);
-        }
-        assertThat(countReplicas("n0")).isEqualTo(40);
+    void movesReplicasOffNodeWithLargeGroupsAndDoesNotRefillIt() {
+        createRegion(8, 100);
+        placements
+                .values()
+                .forEach(placement -> copyBytesByGroup.put(
+                        placement.groupId(),
+                        CAPACITY_BYTES / (placement.replicas().contains("n0") ? 40 : 200)));
+        assertThat(countReplicas("n0")).isGreaterThan(35);
 
-        putNode("n0", true, false, CAPACITY_BYTES, 150);
         runUntilStable();
 
-        assertThat(countReplicas("n0")).isEqualTo(40);
+        assertThat(countReplicas("n0")).isBetween(18L, 21L);
+    }
+
+    @Test
+    void spreadsPrimariesOfBusyGroupsWithoutCopying() {
+        createRegion(3, 30);
+        List<UUID> busyGroups = placements.values().stream()
+                .filter(placement -> placement.replicas().getFirst().equals("n0"))
+                .map(Placement::groupId)
+                .limit(3)
+                .toList();
+        busyGroups.forEach(groupId -> writeRateByGroup.put(groupId, 100 * MIB));
+
+        runUntilStable();
+
+        assertThat(placements.values())
+                .filteredOn(placement -> busyGroups.contains(placement.groupId()))
+                .extracting(placement -> placement.replicas().getFirst())
+                .containsExactlyInAnyOrder("n0", "n1", "n2");
+    }
+
+    @Test
+    void returnsEveryUnfinishedRepairToReturnedNodeAndMovesNothingElse() {
+        createRegion(6, 60);
+        Map<String, Placement> originals = Map.copyOf(placements);
+        stopNodes("n0");
+        overdueNodes.add("n0");
+        planChanges().forEach(change -> placements.put(change.groupName(), change));
+        assertThat(countReplicas("n0")).isZero();
+
+        overdueNodes.clear();
+        putNode("n0", true, false, CAPACITY_BYTES, CAPACITY_BYTES);
+        unreportedNodes.add("n0");
+        assertThat(planChanges()).isEmpty();
+        unreportedNodes.clear();
+        runUntilStable();
+
+        assertThat(placements)
+                .allSatisfy((name, placement) -> assertThat(placement.replicas())
+                        .containsExactlyInAnyOrderElementsOf(originals.get(name).replicas()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false, n0", "false, false, n3", "true, true, n3"})
+    void reusesReturnedNodeOnlyIfItAloneHasCompleteCopy(
+            boolean isFormerComplete, boolean isSuccessorComplete, String expectedNode) {
+        startRepair(600, 600);
+        putNode("n0", true, false, 800 * MIB, 400 * MIB);
+        if (isFormerComplete) {
+            reportStoredCopy("g0", "n0", 200);
+        }
+        if (isSuccessorComplete) {
+            reportStoredCopy("g0", "n3", 200);
+        }
+
+        planChanges().forEach(change -> placements.put(change.groupName(), change));
+
+        assertThat(placements.get("g0").replicas()).containsExactly("n1", "n2", expectedNode);
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @Test
+    void doesNotReuseKeptCopy() {
+        startRepair(600, 600);
+        putNode("n0", true, false, 800 * MIB, 400 * MIB);
+        reportStoredCopy("g0", "n0", 200);
+        placements.compute(
+                "g0",
+                (_, placement) -> placement.withRecovery(placement.recovery().keepCopy("n0", 1)));
+
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @Test
+    void reusesCopyOnNodeWithLittleSpaceIfTheRepairFitsNowhere() {
+        startRepair(150, 150);
+        reportWaitingCopy("g0", "n3", 200);
+        putNode("n0", true, false, 800 * MIB, 135 * MIB);
+        reportStoredCopy("g0", "n0", 200);
+
+        planChanges().forEach(change -> placements.put(change.groupName(), change));
+
+        assertThat(placements.get("g0").replicas()).containsExactly("n1", "n2", "n0");
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 0"})
+    void replacesOneReplicaWithoutDelayIfTheOnlyCopyHasNotRestarted(long survivorBootId, long expectedCopyCount) {
+        createLargeGroups(1, 600, 600);
+        stopNodes("n0", "n1");
+        reportedBootId = survivorBootId;
+
+        planChanges().forEach(change -> placements.put(change.groupName(), change));
+
+        assertThat(planChanges()).isEmpty();
+        assertThat(placements.get("g0").replicas()).contains("n1", "n2");
+        assertThat(countReplicas("n3") + countReplicas("n4")).isEqualTo(expectedCopyCount);
+    }
+
+    @Test
+    void cancelsUnfinishedMovesOfCancelledDrain() {
+        createRegion(4, 12);
+        putNode("n0", true, true, CAPACITY_BYTES, CAPACITY_BYTES);
+        planChanges().forEach(change -> placements.put(change.groupName(), change));
+        assertThat(countReplicas("n0")).isZero();
+
+        putNode("n0", true, false, CAPACITY_BYTES, CAPACITY_BYTES);
+        planChanges().forEach(change -> placements.put(change.groupName(), change));
+
+        assertThat(placements.values())
+                .allMatch(placement -> placement.replicas().stream().allMatch(placement::hasMember));
     }
 
     @ParameterizedTest
     @CsvSource({"5, 120, 0", "5, 300, 60", "3, 120, 100"})
     void rebuildsOutOfSyncReplicasElsewhereOnlyIfTheirNodeIsFull(
-            int nodeCount, long availableBytes, long expectedReplicaCount) {
+            int nodeCount, long availableMib, long expectedReplicaCount) {
         createRegion(nodeCount, 100);
-        putNode("n0", true, false, CAPACITY_BYTES, availableBytes);
+        putNode("n0", true, false, CAPACITY_BYTES, availableMib * MIB);
         for (Placement placement : List.copyOf(placements.values())) {
             storePlacement(
                     placement,
@@ -321,9 +435,8 @@ class ReplicaPlannerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, n4", "true, false, n4", "false, true, n0", "false, false, n3"})
-    void redirectsWaitingDrainAndCancelsMoveThatWouldNotRestart(
-            boolean isDraining, boolean isSizePublished, String expectedNode) {
+    @CsvSource({"true, true, n4", "true, false, n4", "false, true, n0", "false, false, n0"})
+    void redirectsWaitingDrainAndCancelsWaitingMove(boolean isDraining, boolean isSizePublished, String expectedNode) {
         createLargeGroups(1, 150, 600);
         putNode("n0", true, isDraining, 800 * MIB, 200 * MIB);
         storePlacement(placements.get("g0").withReplicas("n1", List.of("n1", "n2", "n3")), List.of("n1", "n2", "n0"));
@@ -338,13 +451,9 @@ class ReplicaPlannerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a waiting move is cancelled only if the group's size is published",
-            withExceptions = AssertionError.class)
-    void endsWaitingMoveOfGroupWithoutPublishedSize() {
+    void endsWaitingMoveOfSmallGroupToMuchSmallerNode() {
         createLargeGroups(1, 150, 600);
         IntStream.range(0, 3).forEach(index -> putNode("n" + index, true, false, 80_000 * MIB, 40_000 * MIB));
-        copyBytesByGroup.clear();
         storePlacement(placements.get("g0").withReplicas("n1", List.of("n1", "n2", "n3")), List.of("n1", "n2", "n0"));
         reportWaitingCopy("g0", "n3", 200);
 
@@ -377,7 +486,9 @@ class ReplicaPlannerTest {
     }
 
     private void reportStoredCopy(String groupName, String nodeName, long storedMib) {
-        storedBytesByNode.put(nodeName, Map.of(placements.get(groupName).groupId(), storedMib * MIB));
+        storedBytesByNode
+                .computeIfAbsent(nodeName, _ -> new HashMap<>())
+                .put(placements.get(groupName).groupId(), storedMib * MIB);
     }
 
     /** The group has lost n0, and n3 is not yet in sync. See {@link #createLargeGroups} for the arguments. */
@@ -394,7 +505,8 @@ class ReplicaPlannerTest {
     /** Groups of 200 MiB are on n0 to n2. The arguments are the free space of n3 and n4 beyond their reserve of 100 MiB. */
     private void createLargeGroups(int groupCount, long firstUsableMib, long secondUsableMib) {
         IntStream.range(0, 3).forEach(index -> putNode("n" + index, true, false, 800 * MIB, 400 * MIB));
-        LoadTable loads = new LoadTable(List.copyOf(nodes.values()), List.of());
+        LoadTable loads = LoadTable.createForNewGroups(
+                List.copyOf(nodes.values()), List.of(), new CopyTable(List.of(), List.of(), List.of()));
         IntStream.range(0, groupCount).forEach(index -> completeChange(loads.placeGroup("g" + index)));
         placements.values().forEach(placement -> copyBytesByGroup.put(placement.groupId(), 200 * MIB));
         putNode("n3", true, false, 800 * MIB, (100 + firstUsableMib) * MIB);
@@ -416,7 +528,8 @@ class ReplicaPlannerTest {
     private void createRegion(int nodeCount, int groupCount) {
         IntStream.range(0, nodeCount)
                 .forEach(index -> putNode("n" + index, true, false, CAPACITY_BYTES, CAPACITY_BYTES));
-        LoadTable loads = new LoadTable(List.copyOf(nodes.values()), List.of());
+        LoadTable loads = LoadTable.createForNewGroups(
+                List.copyOf(nodes.values()), List.of(), new CopyTable(List.of(), List.of(), List.of()));
         IntStream.range(0, groupCount).forEach(index -> completeChange(loads.placeGroup("g" + index)));
     }
 
@@ -429,6 +542,7 @@ class ReplicaPlannerTest {
                         live,
                         true,
                         draining,
+                        null,
                         "",
                         "",
                         "",
@@ -441,13 +555,48 @@ class ReplicaPlannerTest {
     }
 
     private List<Placement> planChanges() {
-        return ReplicaPlanner.planChanges(
+        return ReplicaPlanner.planChanges(new PlanningRound.Input(
                 List.copyOf(nodes.values()),
                 overdueNodes,
                 List.copyOf(placements.values()),
-                copyBytesByGroup,
-                waitingCopies,
-                storedBytesByNode);
+                nodes.values().stream()
+                        .filter(node -> node.live() && !unreportedNodes.contains(node.name()))
+                        .map(node -> createReport(node.name()))
+                        .toList(),
+                waitingCopies));
+    }
+
+    private StorageReport createReport(String nodeName) {
+        Map<UUID, Long> bytesByGroup = new HashMap<>(storedBytesByNode.getOrDefault(nodeName, Map.of()));
+        placements.values().stream()
+                .filter(placement -> placement.hasMember(nodeName))
+                .map(Placement::groupId)
+                .forEach(groupId -> bytesByGroup.put(groupId, copyBytesByGroup.getOrDefault(groupId, 0L)));
+        List<StoredCopy> copies = new ArrayList<>();
+        bytesByGroup.forEach((groupId, byteCount) ->
+                copies.add(new StoredCopy(groupId, byteCount, true, writeRateByGroup.getOrDefault(groupId, 0L))));
+        return new StorageReport(new NodeId(nodeName, reportedBootId), copies);
+    }
+
+    /** Each node retains its copies, and leaves the in-sync sets in which two members remain. */
+    private void stopNodes(String... nodeNames) {
+        for (String nodeName : nodeNames) {
+            putNode(nodeName, false, false, nodes.get(nodeName).capacityBytes(), 0);
+            for (Placement placement : List.copyOf(placements.values())) {
+                if (placement.hasMember(nodeName) && placement.inSync().size() > 2) {
+                    reportStoredCopy(
+                            placement.groupName(),
+                            nodeName,
+                            copyBytesByGroup.getOrDefault(placement.groupId(), 0L) / MIB);
+                    storePlacement(
+                            placement,
+                            placement.inSync().stream()
+                                    .map(NodeId::name)
+                                    .filter(name -> !name.equals(nodeName))
+                                    .toList());
+                }
+            }
+        }
     }
 
     private void runUntilStable() {
@@ -477,7 +626,10 @@ class ReplicaPlannerTest {
                         1,
                         1,
                         inSync.getFirst(),
-                        inSync));
+                        inSync,
+                        change.recoveryTerm(),
+                        change.recovery(),
+                        change.formerReplicas()));
     }
 
     private long countReplicas(String nodeName) {

@@ -31,11 +31,13 @@ final class StoredNamesTest {
             Map.entry("job_event", "control.jobs.JobEvent"),
             Map.entry("job_header", "control.jobs.JobZnodes$DefinitionHeader"),
             Map.entry("liveness", "control.Znodes$Liveness"),
+            Map.entry("maintenance_window", "control.Znodes$MaintenanceWindow"),
             Map.entry("node_registration", "control.NodeRegistration"),
             Map.entry("placement", "model.Placement"),
             Map.entry("process_record", "servers.process.ProcessRecord"),
             Map.entry("region_state", "control.Znodes$RegionState"),
-            Map.entry("replica_state", "replication.LocalCopy$DurableState"));
+            Map.entry("replica_state", "replication.LocalCopy$DurableState"),
+            Map.entry("storage_report", "control.StorageReport"));
 
     static List<Path> listGoldenFiles() throws IOException {
         return GoldenFiles.listFiles("stored-names.txt", StoredNamesTest::listStoredPaths);

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Drains and removes one region's nodes, and recovers its groups and its ZooKeeper quorum. */
+/** Drains, maintains and removes one region's nodes, and recovers its groups and its ZooKeeper quorum. */
 public final class MaintenanceClient {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -30,6 +30,15 @@ public final class MaintenanceClient {
 
     public NodeChangeView setDraining(String nodeName, boolean draining, boolean dryRun) {
         return changeNode(nodeName, draining ? "drain" : "undrain", "dry_run=" + dryRun, dryRun);
+    }
+
+    public NodeChangeView startMaintenance(String nodeName, Duration duration, boolean dryRun) {
+        return changeNode(
+                nodeName, "maintenance", "dry_run=" + dryRun + "&duration_seconds=" + duration.toSeconds(), dryRun);
+    }
+
+    public NodeChangeView cancelMaintenance(String nodeName, boolean dryRun) {
+        return changeNode(nodeName, "maintenance/cancel", "dry_run=" + dryRun, dryRun);
     }
 
     public NodeChangeView removeNode(String nodeName, boolean force, boolean dryRun) {

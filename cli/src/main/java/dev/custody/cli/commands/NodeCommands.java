@@ -4,11 +4,12 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "node",
-        description = "Run, check, list, drain and remove nodes.",
+        description = "Run, check, list, maintain, drain and remove nodes.",
         subcommands = {
             NodeRunCommand.class,
             NodeCheckCommand.class,
             NodeListCommand.class,
+            NodeMaintenanceCommand.class,
             NodeDrainCommand.class,
             NodeRemoveCommand.class
         })

@@ -51,17 +51,26 @@ final class NodeListCommand extends ClusterCommand {
     }
 
     private static String formatRows(List<Entry> entries) {
-        Table table = new Table("NODE", "REGION", "RACK", "STATE", "ROLE", "REPLICAS", "PRIMARIES", "API", "NBD");
+        Table table = new Table(
+                "NODE", "REGION", "RACK", "STATE", "ROLE", "REPLICAS", "PRIMARIES", "USED", "FREE", "API", "NBD");
         for (Entry entry : entries) {
             NodeList.NodeView node = entry.node();
             table.addRow(
                     node.name(),
                     entry.region(),
                     Objects.requireNonNullElse(node.rack(), "-"),
-                    Formats.formatEnum(node.state()) + (node.draining() ? ", draining" : ""),
+                    Formats.formatEnum(node.state())
+                            + (node.draining() ? ", draining" : "")
+                            + (node.maintenanceEndMillis() == null
+                                    ? ""
+                                    : ", maintenance until " + Formats.formatTime(node.maintenanceEndMillis())),
                     (node.storage() ? "storage" : "gateway") + (node.controller() ? ", controller" : ""),
                     node.replicaCount(),
                     node.primaryCount(),
+                    Formats.formatBytes(
+                            node.space() == null ? null : node.space().usedBytes()),
+                    Formats.formatBytes(
+                            node.space() == null ? null : node.space().freeBytes()),
                     node.apiUrl(),
                     node.nbdUrl());
         }

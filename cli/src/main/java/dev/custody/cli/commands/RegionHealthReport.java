@@ -11,11 +11,12 @@ import dev.custody.api.model.EnsembleHealth.MemberState;
 import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.model.NameLists;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** The lines on a region's ZooKeeper ensemble, missing replicas, stalled groups and seeding. Each is empty if there is nothing to report. */
+/** The lines on a region's space, ZooKeeper ensemble, missing replicas, stalled groups and seeding. Each is empty if there is nothing to report. */
 final class RegionHealthReport {
     private static final int MAX_NAMED_GROUP_COUNT = 20;
 
@@ -69,8 +70,27 @@ final class RegionHealthReport {
         return text.toString();
     }
 
+    private static String formatSpace(RegionStatus status) {
+        List<String> nodes = status.spaceByNode().entrySet().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().freeBytes()))
+                .map(entry -> "%s %s / %s"
+                        .formatted(
+                                entry.getKey(),
+                                formatBytes(entry.getValue().usedBytes()),
+                                formatBytes(entry.getValue().freeBytes())))
+                .toList();
+        return nodes.isEmpty()
+                ? ""
+                : "Used / free in %s, fullest first: %s.%n"
+                        .formatted(status.region(), NameLists.abbreviateNames(nodes));
+    }
+
     static String formatRegion(RegionStatus status) {
-        var text = new StringBuilder(formatEnsemble(status.region(), status.ensemble()));
+        var text = new StringBuilder(formatSpace(status));
+        text.append(formatEnsemble(status.region(), status.ensemble()));
+        status.maintenanceEndMillisByNode()
+                .forEach((nodeName, endMillis) -> text.append(
+                        "Node %s is in maintenance until %s.%n".formatted(nodeName, Formats.formatTime(endMillis))));
         text.append(formatMissingReplicas(status.region(), status.missingReplicas()));
         if (!status.awaitedNodes().isEmpty()) {
             text.append(

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The response of {@code GET /v1/nodes}: every node that has joined the region, sorted by name. */
 public record NodeList(
         String region, EnsembleHealth ensemble, List<NodeView> nodes, List<MissingReplica> missingReplicas) {
-    /** {@code live} is true only in the state {@code up}. */
+    /** {@code live} is true only in the state {@code up}, and {@code space} is null in any other. */
     public record NodeView(
             String name,
             @Nullable String rack,
@@ -14,6 +14,8 @@ public record NodeList(
             boolean live,
             boolean storage,
             boolean draining,
+            @Nullable Long maintenanceEndMillis,
+            @Nullable NodeSpace space,
             boolean controller,
             String apiUrl,
             String nbdUrl,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param node the node that answered
  * @param featureLevel the level in use, which is the highest that all nodes of both regions support
  * @param nodesByVersion by the release that they last ran, which is "unknown" before 0.4.0
+ * @param spaceByNode of the storage nodes that are up
  * @param awaitedNodes the nodes for which an unavailable group waits: those that are down, do not answer or
  *     have lost their copies; empty without a quorum
  * @param keptCopies by node, the groups whose copies there may hold acknowledged writes that the group lacks
@@ -26,6 +27,8 @@ public record RegionStatus(
         int liveNodeCount,
         int featureLevel,
         Map<String, List<String>> nodesByVersion,
+        Map<String, NodeSpace> spaceByNode,
+        Map<String, Long> maintenanceEndMillisByNode,
         int groupCount,
         int unavailableGroupCount,
         List<MissingReplica> missingReplicas,

@@ -1,0 +1,63 @@
+package dev.custody.cli.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.NodeChangeView;
+import dev.custody.api.model.NodeList;
+import dev.custody.api.model.NodeState;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.FakeNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class NodeMaintenanceCommandTest {
+    private static final String PATH = "/v1/nodes/n4/maintenance";
+
+    @AutoClose
+    private FakeCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new FakeCluster(directory);
+        var node = new NodeList.NodeView("n4", null, NodeState.UP, true, true, false, null, null, false, "", "", 0, 0);
+        cluster.north.setHandler(
+                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node), List.of()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "--for 2h, '', dry_run=false&duration_seconds=7200",
+        "--for 168h --dry-run, '', dry_run=true&duration_seconds=604800",
+        "--cancel, /cancel, dry_run=false"
+    })
+    void sendsChangeToRegionOfNode(String options, String pathSuffix, String expectedQuery) {
+        cluster.north.setHandler(PATH + pathSuffix, _ -> new NodeChangeView(false, "n4", false, 0, ""));
+
+        assertThat(cluster.runCommand("node maintenance n4 --region north " + options)
+                        .exitCode())
+                .isEqualTo(ExitCode.DONE);
+
+        assertThat(cluster.north.listRequests(PATH + pathSuffix))
+                .extracting(FakeNode.Request::query)
+                .containsExactly(expectedQuery);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--yes", "--for 0s", "--for 169h", "--for 2h --cancel"})
+    void refusesInvalidOptions(String options) {
+        assertThat(cluster.runCommand("node maintenance n4 --region north " + options)
+                        .exitCode())
+                .isEqualTo(ExitCode.USAGE);
+        assertThat(cluster.north.listRequests(PATH)).isEmpty();
+    }
+}

@@ -1,0 +1,57 @@
+# Placement by bytes
+
+## Problem
+
+The controller had one rule for replica counts and one for nodes under 10% free, and they undid each other's moves. In a simulation of the
+real planner with 64 nodes and 4,000 groups of log-normal sizes, one lost node of 94 TB moved 1,380 TB, and with another seed over 1,878 TB without
+ending. Four real nodes with seven groups of a modelled 14.3 TB moved a replica back and forth for as long as they ran. The controller also knew no
+size below 1% of a node, which is 1.2 TB at the target size, where the mean group has 500 GB.
+
+## Sizes
+
+The 1% limit existed because sizes were part of the liveness record, which every node reads. Each node now writes all its copies to a znode of its
+own, which only the controller follows, with one-time watches. A node that creates groups reads them at most once a minute, and one that
+reports on a drain reads them on demand. A report is written when a copy appears, disappears or becomes complete, when the sizes have changed by 0.1%
+of the node, and otherwise once a minute.
+
+Messages to the controller were the alternative. They would save ZooKeeper about 14 kB a node and minute (calculated), but any node creates groups
+and explains blocked drains, and a new controller would start without sizes.
+
+## One rule
+
+The imbalance is the sum of the nodes' squared loads, weighted by capacity. A move of `w` bytes lowers it in proportion to
+`w x (source's load - target's load)`, with both loads taken halfway through the move. A move needs that difference to exceed 5% of the mean
+load. The sum depends only on placements and sizes, and falls with each move, so no placement can recur.
+
+| Choice | Alternative | Reason |
+|---|---|---|
+| Load is the assigned replicas' bytes | The volume's used space | Used space lags each move: a partial image is counted twice, and a deleted copy is freed later. The proof would not hold, and nodes that share a volume would see noise. The cost is that other files on a volume no longer push replicas away |
+| A margin for each byte moved | A fixed margin for each move | A fixed one forbids the small moves that level a region cheaply |
+| The most loaded node gives first, and prefers a group that takes neither node past the mean | The first eligible group, as before | A node that gives away 40 TB must be refilled. Always taking the largest group would collect those on a new node |
+| A group counts as at least a tenth of an equal share of the capacity | A share of its provisioned size | A standby region places a group knowing only its name, and thin disks of many TB would outweigh real data |
+| A group that is being created counts as the mean | As empty | A large file's groups would all go to the three emptiest nodes |
+
+The alternatives were reasoned about, not built. A wrong guess: that the loss of a node with a 40 TB group must miss the target of 1.3, because
+no node has room for it. That remains possible, but none of the 19 seeds did.
+
+## Results
+
+Measured with `PlacementSimulation`: sigma 1.5, at most 40 TB, 8 racks, 80% full, and each copy ends in a round with a probability of 1/2. Groups are
+placed empty and get all their data at once. The planner's time is CPU time, on a machine with a load average of about 65.
+
+| | 64 nodes, 4,000 groups, seeds 1 to 16 | 160 nodes, 10,000 groups, seeds 1 to 3 | Target |
+|---|---|---|---|
+| Moved to level the new region | 280 to 507 TB | 1,030 to 1,147 TB | |
+| Moved after a node's loss, over its bytes | 1.00 to 1.24; median 1.00 | 1.04 to 1.21 | 1.3 |
+| Moved after adding a quarter more nodes, over their equal share | 0.98 to 1.00 | 0.99 | 1.2 |
+| Furthest node from the mean, points | 4.3 | 3.8 | 5 |
+| Slowest round | 273 ms | 733 ms | 1 s |
+| A round without changes | 9 to 41 ms | 45 to 92 ms | |
+
+The old planner took 0.5 s and 2.7 s a round.
+
+## Primaries
+
+The same argument holds for primaries, with a group's write rate plus 64 KiB/s as its weight. A handover interrupts the group's commands, and a
+resync follows a burst of writes, so the rate is the lowest of three windows of 5 minutes. Two windows were the first plan, but a burst of seconds can
+span two. Reads are not counted: followers do not see them, so the weight would change with the handover that it causes.

@@ -1,0 +1,40 @@
+# Returning nodes and maintenance
+
+## Problem
+
+A node that returned just after `repair_delay` had current copies, but the controller had already named successors. With 4 real nodes, its 6 idle
+replicas caused 12 full copies: 6 to rebuild them elsewhere and 6 to refill it. At 94 TB a node, that extrapolates to 188 TB for a reboot of 6 minutes.
+
+## Decision
+
+The controller puts a former replica back if its node reports a complete copy and the successor does not. Replication is unchanged, and
+decides as before whether that copy can catch up.
+
+| Alternative | Why not |
+|---|---|
+| Put back any live former replica | The successor becomes a former replica in turn, so the two alternate. A node with an empty disk would also end a copy that is 90% done |
+| Let primaries catch up former replicas beside their successors | An empty disk would receive a second full copy, and recoveries would wait for more nodes |
+| Put back a draining node too | A drain is also the way off a failing disk, whose copies must not return |
+
+Each rule that takes a replica away from a live node must not be undone by this one. So `canCatchUp` is both the condition for the return and
+the condition under which a copy that waits for space stays where it is. Balancing pauses while a live node has not reported: a returned node looks
+empty for those seconds, and would be sent other groups.
+
+With this rule, the same run made no full copy, and all groups had three copies within 15 s of the start (one run).
+
+## One copy left
+
+Such a group acknowledges no write, so waiting for `repair_delay` was an outage of 5 minutes. One absent replica is now replaced at once, and
+the other after the delay, so the first copy has all of the survivor's bandwidth. The first plan counted live in-sync members by name. That
+is true of most groups while a whole region starts, so the survivor's boot ID must now match its report.
+
+## Maintenance
+
+It is a wall-clock end time in ZooKeeper, because it must outlast controllers. A clock step can only start a repair early or late.
+
+A run with 5 nodes and a `repair_delay` of 5 s cancelled each maintenance right after starting the node, and made 14 full copies where 6 were expected.
+The first guess was that the absence was timed during the maintenance too, so the delay now starts when the maintenance ends. That changed nothing: 14 again,
+and 6 to 16 in further runs. The controller's log then showed the node past its delay 2.4 s after it was ready. The other nodes published their unreachable
+nodes only every 5 s, and now publish a change at once.
+
+With two of the 5 nodes killed, all groups accepted writes again after 5.0 to 6.5 s (4 runs, groups of 16 MiB), most of which is the ZooKeeper session's timeout.

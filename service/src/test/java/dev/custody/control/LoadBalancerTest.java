@@ -1,0 +1,73 @@
+package dev.custody.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.DoubleSummaryStatistics;
+import java.util.Random;
+import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How many bytes the controller moves in regions of the target size, and that it stops moving them. */
+class LoadBalancerTest {
+    private static final long CAPACITY_BYTES = 94_000_000_000_000L;
+
+    @ParameterizedTest
+    @CsvSource({"64, 4000, 2", "160, 10000, 1"})
+    void movesLittleMoreThanItMustAfterLossAndGrowth(int nodeCount, int groupCount, long seed) {
+        var region = PlacementSimulation.createSkewedRegion(nodeCount, groupCount, seed);
+        region.runUntilStable();
+        assertBalanced(region);
+
+        double lostBytes = (double) region.removeNode("n0");
+        assertThat(region.runUntilStable() / lostBytes).isBetween(1.0, 1.3);
+        assertBalanced(region);
+
+        int addedCount = nodeCount / 4;
+        region.addNodes(addedCount);
+        double requiredBytes = region.sumStoredBytes() * (double) addedCount / (nodeCount - 1 + addedCount);
+        assertThat(region.runUntilStable() / requiredBytes).isLessThanOrEqualTo(1.2);
+        assertBalanced(region);
+    }
+
+    /** One node has six replicas and 9% free. Whichever node took one of them would be as full. */
+    @Test
+    void movesNoReplicaThatWouldFillItsTarget() {
+        var region = new PlacementSimulation(
+                4,
+                4,
+                CAPACITY_BYTES,
+                DoubleStream.generate(() -> 14.3e12).limit(7).toArray());
+
+        assertThat(region.runUntilStable()).isZero();
+    }
+
+    @Test
+    void stopsMovingInRandomSmallRegions() {
+        for (long seed = 0; seed < 100; seed++) {
+            var random = new Random(seed);
+            int nodeCount = random.nextInt(4, 10);
+            int groupCount = random.nextInt(5, 30);
+            double maxBytes = random.nextDouble(0.1, 1.8) * CAPACITY_BYTES * nodeCount / 3 / groupCount;
+            var region = new PlacementSimulation(
+                    nodeCount,
+                    random.nextInt(1, 6),
+                    CAPACITY_BYTES,
+                    random.doubles(groupCount, 0, maxBytes).toArray());
+            long storedBytes = region.sumStoredBytes();
+
+            assertThat(region.runUntilStable()).as("seed=%d", seed).isLessThan(storedBytes);
+            region.removeNode("n0");
+            assertThat(region.runUntilStable()).as("seed=%d", seed).isLessThan(storedBytes);
+            region.addNodes(2);
+            assertThat(region.runUntilStable()).as("seed=%d", seed).isLessThan(storedBytes);
+        }
+    }
+
+    private static void assertBalanced(PlacementSimulation region) {
+        DoubleSummaryStatistics fractions = region.summarizeUsedFractions();
+        assertThat(fractions.getMax() - fractions.getAverage()).isLessThan(0.05);
+        assertThat(fractions.getAverage() - fractions.getMin()).isLessThan(0.05);
+    }
+}
