@@ -224,25 +224,28 @@ final class ContentOracle {
         private void checkFork(HistoryEvent standDown) {
             BackupCatalog.Content backup = backups.getContent(
                     RegionRecord.getResult(region.getJob(standDown.requestId())).backupId());
+            String forkId = Names.formatForkId(backup.label().id());
             if (backup.label().forkSnapshot().equals(Snapshot.INITIAL.id())
-                    || wasReplaced(
-                            Math.max(
-                                    1,
-                                    backup.label().spannedEpochs().stream()
-                                                    .findFirst()
-                                                    .orElse(0L)
-                                            - 1),
-                            standDown.epoch())) {
+                    || wasReplaced(findWriteEpoch(forkId), standDown.epoch())) {
                 return;
             }
             regions.stream()
                     .flatMap(side -> side.sessions().stream())
                     .filter(session -> session.epoch() == standDown.epoch() && backup.version() != null)
-                    .forEach(session -> assertThat(backups.getContent(
-                                            Names.formatForkId(backup.label().id()))
-                                    .version())
+                    .forEach(session -> assertThat(backups.getContent(forkId).version())
                             .as("the fork of backup %s", backup.label().id())
                             .isEqualTo(backup.version().findCommonAncestor(session.found())));
+        }
+
+        /** Returns the first epoch that held the fork's version. An unmirrored restore can lie between it and the takeover. */
+        private long findWriteEpoch(String forkId) {
+            return regions.stream()
+                    .flatMap(side -> side.sessions().stream())
+                    .filter(session -> backups.wasRead(forkId)
+                            && session.hasWritten(backups.getContent(forkId).version()))
+                    .mapToLong(Session::epoch)
+                    .min()
+                    .orElse(1);
         }
 
         /** A point holds every write that its history had acknowledged before the request. */
