@@ -42,9 +42,9 @@ record ClientEntryReport(
         List<String> names = listStaleGroupNames(groups);
         return names.isEmpty()
                 ? ""
-                : "Stale clients may remain, so GROUP/DISK refuses writes in their region: %s%n"
+                : "%nStale clients may remain, so GROUP/DISK refuses writes in their region: %s%n"
                                 .formatted(NameLists.abbreviateNames(names))
-                        + "Stop those that `custody attachment list` names, and run: custody attachment clear GROUPS\n";
+                        + "Stop those that `custody attachment list` names, and run: custody attachment clear GROUPS";
     }
 
     static String formatReports(List<ClientEntryReport> reports) {
