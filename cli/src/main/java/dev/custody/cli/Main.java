@@ -5,6 +5,7 @@ import dev.custody.config.ProductVersion;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -84,6 +85,7 @@ public final class Main {
                 .setUsageHelpLongOptionsMaxWidth(HELP_OPTION_COLUMN_COUNT)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, UnitConverters::parseDuration)
+                .registerConverter(Instant.class, text -> UnitConverters.parseTime(text, Instant.now()))
                 .setParameterExceptionHandler((exception, _) -> errorReporter.reportUsageError(exception))
                 .setExecutionExceptionHandler((exception, _, _) -> errorReporter.reportFailure(exception))
                 .execute(orderedArguments.toArray(String[]::new));

@@ -1,7 +1,12 @@
 package dev.custody.cli;
 
 import dev.custody.model.Units;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.function.Function;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -28,6 +33,22 @@ public final class UnitConverters {
 
     static Duration parseDuration(String text) {
         return parseValue(text, Units::parseDuration);
+    }
+
+    /** Accepts an ISO 8601 date or time, in UTC unless it has an offset, or an age such as {@code 30d}. */
+    public static Instant parseTime(String text, Instant now) {
+        try {
+            if (!text.contains("-")) {
+                return now.minus(Units.parseDuration(text));
+            }
+            return text.length() == "YYYY-MM-DD".length()
+                    ? LocalDate.parse(text).atStartOfDay().toInstant(ZoneOffset.UTC)
+                    : DateTimeFormatter.ISO_DATE_TIME.withZone(ZoneOffset.UTC).parse(text, Instant::from);
+        } catch (DateTimeException | IllegalArgumentException _) {
+            throw new TypeConversionException(
+                    "\"%s\" is not a date, time or age such as 2030-01-31, 2030-01-31T08:00:00Z or 30d"
+                            .formatted(text));
+        }
     }
 
     private static <T> T parseValue(String text, Function<String, T> parser) {

@@ -188,7 +188,8 @@ public final class ClusterClient {
                             ApiError.Code.UNKNOWN_GROUP, "group " + NameLists.abbreviateNames(unknownNames));
         }
         if (listing.groups().isEmpty()) {
-            throw new ApiException(ApiError.Code.EMPTY_SELECTION, "no group matches the selection");
+            throw new ApiException(
+                    ApiError.Code.EMPTY_SELECTION, "no group matches the selection" + selection.formatSelectorHint());
         }
         return listing;
     }

@@ -41,7 +41,10 @@ final class AuditListCommand extends ClusterCommand {
     @Option(names = "--request-id", paramLabel = "ID", description = "Only this request and what it changed.")
     private @Nullable String requestId;
 
-    @Option(names = "--since", paramLabel = "TIME", description = "From this time, such as 2030-01-31T08:00:00Z.")
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            description = "From this UTC date, time or age, such as 2030-01-31, 2030-01-31T08:00 or 30d.")
     private @Nullable Instant since;
 
     @Option(names = "--until", paramLabel = "TIME", description = "Before this time.")

@@ -14,11 +14,13 @@ import dev.custody.cli.Table;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.NameLists;
+import dev.custody.model.Names;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Groups as the commands print them. */
@@ -35,8 +37,10 @@ final class GroupTable {
                     formatProtection(group),
                     formatSeconds(group.lagSeconds()),
                     formatSeconds(group.ageSeconds())));
-            regionNames.forEach(
-                    regionName -> cells.add(formatSide(group.regions().get(regionName))));
+            regionNames.forEach(regionName -> cells.add(
+                    isDrillElsewhere(group, regionName)
+                            ? ""
+                            : formatSide(group.regions().get(regionName))));
             table.addRow(cells.toArray());
         }
         return table.formatRows();
@@ -90,6 +94,13 @@ final class GroupTable {
             output.printWarning("in region %s, no primary answered for %s; check: custody node list"
                     .formatted(regionName, NameLists.abbreviateNames(groupNames)));
         }
+    }
+
+    /** A drill exists in one region only. */
+    private static boolean isDrillElsewhere(MergedGroup group, String regionName) {
+        return Names.isDrillName(group.name())
+                && group.regions().get(regionName) == null
+                && group.regions().values().stream().anyMatch(Objects::nonNull);
     }
 
     private static String formatSide(MergedGroup.@Nullable Side side) {

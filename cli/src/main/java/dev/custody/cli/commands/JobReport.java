@@ -154,7 +154,7 @@ record JobReport(JobView job) {
             return "The job continues. To follow it: custody job watch " + job.requestId();
         }
         if (hasRetryableGroup() && !job.dryRun()) {
-            return "To retry, repeat the command with --request-id " + job.requestId();
+            return "To retry with the same options, repeat the command with --request-id " + job.requestId();
         }
         return job.results().stream().anyMatch(result -> result.outcome() == Outcome.CANCELLED)
                 ? "A cancelled group needs a new request ID."

@@ -14,6 +14,7 @@ import dev.custody.cli.plan.PlanWriter;
 import dev.custody.cli.plan.SplitGroup;
 import dev.custody.cli.plan.SurvivorOverride;
 import dev.custody.model.NameLists;
+import dev.custody.model.Names;
 import dev.custody.model.Protection;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,7 +119,8 @@ final class ResyncPlanCommand extends ClusterCommand {
 
     /** Returns whether both regions answered for every selected group. */
     private boolean reportOmittedGroups(GroupListing listing) {
-        Predicate<MergedGroup> isKnown = group -> !group.regions().containsValue(null);
+        Predicate<MergedGroup> isKnown =
+                group -> Names.isDrillName(group.name()) || !group.regions().containsValue(null);
         warnOf(
                 listing.groups().stream()
                         .filter(isKnown.and(group -> group.protection() != Protection.SPLIT))

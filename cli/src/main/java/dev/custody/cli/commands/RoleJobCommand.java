@@ -58,9 +58,11 @@ abstract class RoleJobCommand extends JobCommand {
             throw new ApiException(
                     ApiError.Code.EMPTY_SELECTION,
                     "no selected group has a %s in %s"
-                            .formatted(
-                                    role,
-                                    String.join(" or ", previews.responses().keySet())));
+                                    .formatted(
+                                            role,
+                                            String.join(
+                                                    " or ", previews.responses().keySet()))
+                            + order.groups().formatSelectorHint());
         }
         return runJobs(
                 previews.responses().keySet().stream().map(cluster::getRegion).toList(),
@@ -106,7 +108,7 @@ abstract class RoleJobCommand extends JobCommand {
         if (!missingNames.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.UNKNOWN_GROUP,
-                    "group %s has no %s in %s, so nothing was changed; see `custody group list`"
+                    "group %s does not exist, or has no %s in %s, so nothing was changed; see `custody group list`"
                             .formatted(
                                     NameLists.abbreviateNames(missingNames),
                                     role,

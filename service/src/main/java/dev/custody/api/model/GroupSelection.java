@@ -33,4 +33,11 @@ public record GroupSelection(List<String> names, Map<String, String> selector, b
                 && selector.entrySet().stream()
                         .allMatch(label -> Labels.containsLabel(labels, label.getKey(), label.getValue()));
     }
+
+    /** Returns a suffix for the message of an empty match. A label's value may contain a comma, so none is refused. */
+    public String formatSelectorHint() {
+        return selector.values().stream().anyMatch(value -> value.contains(","))
+                ? "; a comma is part of a label's value, so give each label its own --selector"
+                : "";
+    }
 }

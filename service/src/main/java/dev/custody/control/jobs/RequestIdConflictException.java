@@ -14,12 +14,11 @@ public final class RequestIdConflictException extends RuntimeException {
 
     RequestIdConflictException(JobDefinition existing) {
         super(
-                "request ID \"%s\" already belongs to a %s job with other parameters (force=%s, group_count=%d); repeat that command exactly, or use a new request ID; see `custody job show %s`"
+                "request ID \"%s\" already belongs to a %s job with other groups or options (its force=%s); repeat that command exactly, or use a new request ID; see `custody job show %s`"
                         .formatted(
                                 existing.requestId(),
                                 existing.parameters().action().name().toLowerCase(Locale.ROOT),
                                 existing.parameters().force(),
-                                existing.groups().size(),
                                 existing.requestId()));
     }
 }
