@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,6 @@ public final class Gateway {
     private final GroupClient client;
     private final Catalog catalog;
     private final LocalClients clients;
-    private final BiPredicate<UUID, String> mayHostInstanceWithoutId;
 
     /** Random, so it identifies this node and boot. */
     private final long gatewayId;
@@ -49,14 +47,7 @@ public final class Gateway {
             @Nullable UUID instanceId,
             @Nullable Long instanceNumber) {}
 
-    /** {@code mayHostInstanceWithoutId} takes a group ID and a disk name, like that of {@code ServerSupervisor}. */
-    public Gateway(
-            EventLoop loop,
-            GroupClient client,
-            Catalog catalog,
-            LocalClients clients,
-            BiPredicate<UUID, String> mayHostInstanceWithoutId) {
-        this.mayHostInstanceWithoutId = mayHostInstanceWithoutId;
+    public Gateway(EventLoop loop, GroupClient client, Catalog catalog, LocalClients clients) {
         this.loop = loop;
         this.client = client;
         this.catalog = catalog;
@@ -163,11 +154,6 @@ public final class Gateway {
             }
             callback.accept(result);
         };
-        boolean requiresDriver = export.epoch() != null
-                && export.isWritable()
-                && export.instanceId() == null
-                && export.instanceNumber() == null
-                && mayHostInstanceWithoutId.test(export.getGroupId(), export.diskName());
         group.callWithTimeout(
                 new GroupRequest.Attach(
                         export.diskName(),
@@ -175,8 +161,7 @@ public final class Gateway {
                         export.backupId(),
                         export.instanceId(),
                         export.instanceNumber(),
-                        unguarded,
-                        requiresDriver),
+                        unguarded),
                 ATTACH_TIMEOUT,
                 reply -> finishAttach(export, unregisterClient, group, reply, deliverResult),
                 () -> deliverResult.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"

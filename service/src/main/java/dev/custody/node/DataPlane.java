@@ -222,12 +222,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 shard.getClient(),
                 shard.getAttachmentLister(),
                 shard.getReplicaManager(),
-                new Gateway(
-                        loop,
-                        instruments.meterDiskRequests(shard.getClient()),
-                        catalog,
-                        shard.getLocalClients(),
-                        supervisor::mayHostInstanceWithoutId));
+                new Gateway(loop, instruments.meterDiskRequests(shard.getClient()), catalog, shard.getLocalClients()));
     }
 
     private Map<String, ProcessDefinition> createProcessDefinitions() {

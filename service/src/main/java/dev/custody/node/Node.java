@@ -23,7 +23,9 @@ import dev.custody.model.Units;
 import dev.custody.node.monitoring.LocalNodeMonitor;
 import dev.custody.node.monitoring.MonitoredNode;
 import dev.custody.security.FileReloader;
+import dev.custody.servers.process.ProcessDriver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.Security;
@@ -153,6 +155,11 @@ public final class Node {
     /** Throws if a node could not start on this host with the credentials that {@code configuration} names. */
     public static void checkPrerequisites(NodeConfiguration configuration) {
         HostChecks.checkHost();
+        try {
+            ProcessDriver.checkAdoption(configuration.dataDirectory());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
         NodeSecurity.readFiles(configuration, new FileReloader());
     }
 

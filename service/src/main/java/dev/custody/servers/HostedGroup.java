@@ -56,10 +56,6 @@ final class HostedGroup {
         }
     }
 
-    boolean mayHostInstanceWithoutId(String diskName) {
-        return servers.values().stream().anyMatch(server -> server.mayAttachWithoutId(diskName));
-    }
-
     void applyDirective(String sender, ServerDirective directive) {
         int order = directive.version().compareTo(version);
         if (order < 0 && !version.equals(directive.abandonedVersion())) {
@@ -84,9 +80,6 @@ final class HostedGroup {
         servers.forEach((name, server) -> {
             server.applyStopOrders(stopOrders);
             Assignment assignment = assignments.get(name);
-            if (assignment != null) {
-                server.assumeDisksIfUnknown(assignment);
-            }
             if (assignment != null && directive.unlistedAction() == Action.STOP) {
                 server.updateAssignment(assignment);
             }

@@ -82,9 +82,6 @@ final class HostedServer {
     /** Set from before the start call until the driver reports the exit. */
     private @Nullable ServerInstance instance;
 
-    /** Null for an adopted instance whose record lacks them, until its first assignment. */
-    private @Nullable List<String> instanceDiskNames;
-
     /** The instance has lost a disk or was told to stop, so its exit is no crash. */
     private boolean isSuperseded;
 
@@ -122,7 +119,6 @@ final class HostedServer {
 
     void adoptInstance(ServerInstance adoptedInstance) {
         instance = adoptedInstance;
-        instanceDiskNames = adoptedInstance.diskNames();
         isStartConfirmed = true;
         isAdoptionUnverified = true;
         state = State.RUNNING;
@@ -165,18 +161,6 @@ final class HostedServer {
         }
     }
 
-    void assumeDisksIfUnknown(Assignment assignment) {
-        if (instanceDiskNames == null) {
-            instanceDiskNames = assignment.server().listDiskNames();
-        }
-    }
-
-    boolean mayAttachWithoutId(String diskName) {
-        return instance != null
-                && instance.diskNames() == null
-                && (instanceDiskNames == null || instanceDiskNames.contains(diskName));
-    }
-
     /** A changed definition ends the backoff, and an instance that has lost a disk must stop. */
     void updateAssignment(Assignment assignment) {
         diskOwners = assignment.diskOwners();
@@ -191,11 +175,8 @@ final class HostedServer {
             return;
         }
 
-        List<String> assignedDiskNames = assignment.server().listDiskNames();
-        List<String> diskNames = Objects.requireNonNullElse(instanceDiskNames, assignedDiskNames);
-        // An instance without recorded disks attaches without its ID, so any owner fences it.
-        UUID ownerId = instance.diskNames() == null ? null : instance.instanceId();
-        if (!assignedDiskNames.containsAll(diskNames) || !isOwner(ownerId, diskNames)) {
+        List<String> diskNames = instance.diskNames();
+        if (!assignment.server().listDiskNames().containsAll(diskNames) || !isOwner(instance.instanceId(), diskNames)) {
             isSuperseded = true;
             targetSinceMillis = loop.getMonotonicMillis();
         }
@@ -291,7 +272,7 @@ final class HostedServer {
         return findOverdueInstanceId() == null && loop.getMonotonicMillis() - targetSinceMillis >= timeoutMillis;
     }
 
-    private boolean isOwner(@Nullable UUID instanceId, List<String> diskNames) {
+    private boolean isOwner(UUID instanceId, List<String> diskNames) {
         return diskNames.stream().allMatch(diskName -> Objects.equals(diskOwners.get(diskName), instanceId));
     }
 
@@ -327,7 +308,6 @@ final class HostedServer {
                 run.version(),
                 run.server().listDiskNames());
         instance = newInstance;
-        instanceDiskNames = newInstance.diskNames();
         isSuperseded = false;
         isStartConfirmed = false;
         startMillis = loop.getMonotonicMillis();

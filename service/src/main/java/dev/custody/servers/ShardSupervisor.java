@@ -102,12 +102,6 @@ public final class ShardSupervisor implements ServerSupervisor {
     }
 
     @Override
-    public boolean mayHostInstanceWithoutId(UUID groupId, String diskName) {
-        HostedGroup group = hostedGroups.get(groupId);
-        return group != null && group.mayHostInstanceWithoutId(diskName);
-    }
-
-    @Override
     public List<String> listRunningServers(UUID groupId) {
         PlanExecution execution = executions.get(groupId);
         return execution == null ? List.of() : execution.listRunningServers();

@@ -36,8 +36,7 @@ final class GatewayTest {
         final Gateway gateway;
 
         GatewayNode(List<String> groupNames) {
-            gateway = new Gateway(
-                    loop, client, InMemoryGroup.createCatalog(groupNames), new LocalClients(), (_, _) -> false);
+            gateway = new Gateway(loop, client, InMemoryGroup.createCatalog(groupNames), new LocalClients());
         }
 
         void deliverCalls() {

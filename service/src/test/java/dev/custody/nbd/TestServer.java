@@ -65,8 +65,7 @@ final class TestServer implements GroupClient, AutoCloseable {
                         loops.getLoop(index),
                         this,
                         InMemoryGroup.createCatalog(index == groupShardIndex ? groupNames : List.of()),
-                        new LocalClients(),
-                        (_, _) -> false))
+                        new LocalClients()))
                 .toList();
         address = new NbdServer(loops, gateways, security, clientTimeout)
                 .start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));

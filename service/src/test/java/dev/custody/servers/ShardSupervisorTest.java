@@ -324,20 +324,6 @@ class ShardSupervisorTest {
     }
 
     @Test
-    void keepsAdoptedInstanceWhoseRecordHasNoDisks() {
-        drivers.get("b")
-                .instances
-                .add(new ServerInstance(
-                        new UUID(1, 1), "orders", "db", FakeDriver.NAME, 1, new DirectiveVersion(1, 1, 0), null));
-        startNode("b");
-
-        applyPlan("a", 2, 1, Goal.RUNNING, SERVERS);
-
-        assertThat(events).containsExactly("start app@1", "start web@1");
-        assertThat(listConditions()).isEmpty();
-    }
-
-    @Test
     void reportsFailedStartCrashAndSilentHostUntilEachEnds() {
         applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB, createServer("app", 2, "c", "absent")));
         assertThat(listConditions()).singleElement().asString().contains("app on c: failed", "driver=absent");

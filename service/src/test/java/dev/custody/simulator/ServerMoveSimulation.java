@@ -6,7 +6,6 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.ServerSpec;
-import dev.custody.servers.DirectiveVersion;
 import dev.custody.servers.ServerInstance;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -52,9 +50,6 @@ final class ServerMoveSimulation implements SeededRun {
     @Override
     public void run() {
         GroupSpec initialSpec = generateSpec();
-        if (random.nextBoolean()) {
-            initialSpec.servers().forEach(this::addInstanceWithoutId);
-        }
         site.region().listNodes().forEach(SimulatedNode::crash);
         site.region().listNodes().forEach(SimulatedNode::start);
         deployment.applySpec(site, initialSpec);
@@ -106,24 +101,6 @@ final class ServerMoveSimulation implements SeededRun {
                 disks)));
         deployment.record("define " + servers);
         return Deployment.replaceServers(Deployment.createSpec(GROUP_NAME, 60_000, true), servers, null);
-    }
-
-    /** Stands for a server that a release without disk owners has started. */
-    private void addInstanceWithoutId(ServerSpec server) {
-        var instance = new ServerInstance(
-                new UUID(0, random.nextLong()),
-                GROUP_NAME,
-                server.name(),
-                server.driver(),
-                1,
-                new DirectiveVersion(0, 0, 0),
-                null);
-        hosts.get(server.hosts().get("north"))
-                .addInstance(
-                        instance,
-                        server.listDiskNames().stream()
-                                .map(name -> "%s/%s@1".formatted(GROUP_NAME, name))
-                                .toList());
     }
 
     private void checkRecords(String diskName) {

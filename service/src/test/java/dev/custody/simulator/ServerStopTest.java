@@ -4,7 +4,6 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.JobParameters;
-import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupRequest;
@@ -457,39 +456,6 @@ class ServerStopTest {
         north.awaitJobs();
 
         assertThat(north.operator().getLatestResult().outcome()).isEqualTo(Outcome.DONE);
-    }
-
-    @Test
-    void fencesAnInstanceWithoutIdWhoseHostWasFrozenWhenItLostItsDriver() {
-        String exportName = GROUP_NAME + "/data@1";
-        host.addInstance(
-                new ServerInstance(
-                        new UUID(1, 1),
-                        GROUP_NAME,
-                        "db",
-                        SimulatedHost.DRIVER_NAME,
-                        1,
-                        new DirectiveVersion(0, 0, 0),
-                        null),
-                List.of(exportName));
-        host.ignoresStop = true;
-        hostNode.crash();
-        hostNode.start();
-        startServer();
-        RecordAppender former = host.listAllAppenders().getFirst();
-        hostNode.getProcess().loop().pause();
-        applyDriver(null);
-        pair.scheduler.runFor(Duration.ofSeconds(30));
-        var external = new RecordAppender(pair.scheduler, pair.findPrimary(north), ExportName.parseName(exportName));
-        pair.scheduler.runFor(Duration.ofSeconds(10));
-        external.stopAppending();
-
-        hostNode.getProcess().loop().resume();
-        pair.scheduler.runFor(Duration.ofSeconds(20));
-
-        assertThat(former.getAcknowledgedRecords().keySet())
-                .as("indexes of overwritten records")
-                .doesNotContainAnyElementsOf(external.getAcknowledgedRecords().keySet());
     }
 
     @Test

@@ -95,12 +95,7 @@ final class SimulatedNode {
                 loop,
                 store,
                 shard.getClient(),
-                new Gateway(
-                        loop,
-                        shard.getClient(),
-                        context.catalog(),
-                        shard.getLocalClients(),
-                        context.servers()::mayHostInstanceWithoutId),
+                new Gateway(loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
                 new JobController(region.getJobStore(), shard.getClient(), loop),
                 region);
     }

@@ -49,11 +49,6 @@ record SimulatedServers(EventLoop loop, Supplier<List<RegionHosts.Host>> hosts) 
     }
 
     @Override
-    public boolean mayHostInstanceWithoutId(UUID groupId, String diskName) {
-        return false;
-    }
-
-    @Override
     public List<String> listRunningServers(UUID groupId) {
         return List.of();
     }

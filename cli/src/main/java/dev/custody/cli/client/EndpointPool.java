@@ -5,6 +5,7 @@ import dev.custody.api.model.RegionView;
 import dev.custody.cli.client.NodeEndpoint.Health;
 import dev.custody.config.ProductVersion;
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * cut off. Every API request is safe to resend. Thread-safe.
  */
 final class EndpointPool {
+    /** The responses of earlier releases lack fields that this command reads. */
+    private static final Version MIN_NODE_VERSION = Version.parse("0.4.0");
+
     /** A request to the given node. */
     interface Exchange<T> {
         T runExchange(NodeEndpoint endpoint) throws IOException;
@@ -174,10 +178,10 @@ final class EndpointPool {
                     "the client configuration lists %s under region %s, but that node belongs to region %s"
                             .formatted(endpoint, regionName, view.name()));
         }
-        if (view.version() == null) {
+        if (view.version() == null || Version.parse(view.version()).compareTo(MIN_NODE_VERSION) < 0) {
             throw ApiException.createIncompatible(
-                    "region %s runs release 0.1.0 or 0.2.0 at %s, and this command is from %s; use the command of the region's release until its nodes are upgraded"
-                            .formatted(regionName, endpoint, ProductVersion.readVersion()));
+                    "region %s runs a release before %s at %s, and this command is from %s; use the command of the region's release until its nodes are upgraded"
+                            .formatted(regionName, MIN_NODE_VERSION, endpoint, ProductVersion.readVersion()));
         }
         pairingCheck.checkNode(endpoint, view);
     }

@@ -49,13 +49,13 @@ class RegionIdentityTest {
         for (FakeNode node : List.of(cluster.north, cluster.south)) {
             node.setHandler("/v1/jobs", _ -> createJob(List.of(createResult("orders", Outcome.DONE))));
         }
-        setIdentity(cluster.north, "north", NORTH_ID, SOUTH_ID, "0.3.0");
+        setIdentity(cluster.north, "north", NORTH_ID, SOUTH_ID, "0.4.0");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"group list", "takeover orders --region south", "release orders --region north"})
     void refusesReplacedRegion(String commandLine) {
-        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0");
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.4.0");
 
         FakeCluster.Result result = cluster.runCommand(commandLine);
 
@@ -68,16 +68,16 @@ class RegionIdentityTest {
     @ParameterizedTest
     @CsvSource({"takeover orders --region north, 0", "region pair --dry-run --replace, 0", "region pair --dry-run, 1"})
     void acceptsUnpairedReplacementExceptForPlainPairing(String commandLine, int expectedExitCode) {
-        setIdentity(cluster.south, "south", OTHER_ID, null, "0.3.0");
+        setIdentity(cluster.south, "south", OTHER_ID, null, "0.4.0");
 
         assertThat(cluster.runCommand(commandLine).exitCode()).isEqualTo(expectedExitCode);
     }
 
     @Test
     void repeatsReplacementThatRegionRecoveryHasUndone() {
-        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", SOUTH_ID);
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.4.0", SOUTH_ID);
         var view = new RegionView(
-                "north", NORTH_ID, Map.of(), List.of(), "south", true, List.of(), OTHER_ID, List.of(), "0.3.0", 1);
+                "north", NORTH_ID, Map.of(), List.of(), "south", true, List.of(), OTHER_ID, List.of(), "0.4.0", 1);
         List.of(cluster.north, cluster.south).forEach(node -> node.setHandler("/v1/region/pair", _ -> view));
 
         assertThat(cluster.runCommand("region pair --replace --yes").exitCode()).isEqualTo(ExitCode.DONE);
@@ -91,7 +91,7 @@ class RegionIdentityTest {
     @ParameterizedTest
     @CsvSource({"ACTIVE, false", "STANDBY, true"})
     void advisesTakeoverOnlyIfAdoptedRegionLacksCustodyToo(CustodyState southState, boolean expectsAdvice) {
-        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", SOUTH_ID);
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.4.0", SOUTH_ID);
         cluster.setGroups(
                 List.of(createView("orders", CustodyState.STANDBY, 2, Protection.PEER_UNREACHABLE, null)),
                 List.of(createView("orders", southState, 2, Protection.PEER_UNREACHABLE, null)));
@@ -105,7 +105,7 @@ class RegionIdentityTest {
 
     @Test
     void reportsRegionRecoveryThatRestoresEarlierPairingAsDone() {
-        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", SOUTH_ID);
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.4.0", SOUTH_ID);
         var controller =
                 new NodeList.NodeView("north-1", null, NodeState.UP, true, true, false, null, null, true, "", "", 0, 0);
         cluster.north.setHandler(
@@ -113,7 +113,7 @@ class RegionIdentityTest {
                 _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(controller), List.of()));
         cluster.north.setHandler("/v1/region", _ -> new ApiError(ApiError.Code.UNAVAILABLE, "starting"));
         cluster.north.setHandler("/v1/region/recover", _ -> {
-            setIdentity(cluster.north, "north", NORTH_ID, SOUTH_ID, "0.3.0");
+            setIdentity(cluster.north, "north", NORTH_ID, SOUTH_ID, "0.4.0");
             return new RegionRecoveryView(false, List.of("north-3"), "region north continues");
         });
 
@@ -133,7 +133,7 @@ class RegionIdentityTest {
     @ParameterizedTest
     @ValueSource(strings = {"--yes", "--dry-run"})
     void adoptsNoPairedRegionThatHasNotReplacedPresentPeer(String option) {
-        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.3.0", new UUID(0, 4));
+        setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.4.0", new UUID(0, 4));
 
         FakeCluster.Result result = cluster.runCommand("region pair --replace", option);
 
@@ -150,7 +150,7 @@ class RegionIdentityTest {
         FakeCluster.Result result = cluster.runCommand(commandLine);
 
         assertThat(result.exitCode()).isEqualTo(expectedExitCode);
-        assertThat(result.stderr()).contains("region south runs release 0.1.0 or 0.2.0", ProductVersion.readVersion());
+        assertThat(result.stderr()).contains("region south runs a release before 0.4.0", ProductVersion.readVersion());
         assertThat(cluster.south.listRequests("/v1/jobs")).isEmpty();
     }
 

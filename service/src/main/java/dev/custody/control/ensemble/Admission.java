@@ -132,7 +132,7 @@ sealed interface Admission {
                 .map(MemberReport::name)
                 .toList();
         if (!outdatedNames.isEmpty()) {
-            return "members %s run release 0.2.0 or earlier, which cannot share a region with this one; stop and upgrade them"
+            return "members %s run a release with an older protocol, which cannot share a region with this one; stop and upgrade them"
                     .formatted(outdatedNames);
         }
         Map<UUID, List<String>> namesByRegion = groupByRegion(reports);

@@ -118,12 +118,6 @@ public final class DiskReader {
                     "server instance %s does not own disk %s of group %s"
                             .formatted(request.instanceId(), disk.name(), context.getGroupName()));
         }
-        if (request.requiresDriver() && !layout.isManagedDisk(diskNumber)) {
-            return refuseAttach(
-                    DiskError.NOT_OWNER,
-                    "the server of disk %s of group %s has no driver, and its instance on this node has not stopped yet"
-                            .formatted(disk.name(), context.getGroupName()));
-        }
         return new Attached(null, "", attachment, state.getWriter(diskNumber).sessionId());
     }
 

@@ -93,9 +93,6 @@ public interface ServerSupervisor {
     /** Returns whether the plan has a host that runs, or may run, one of the group's servers. */
     boolean hasHosts(UUID groupId);
 
-    /** Returns whether this node may run an instance that release 0.1.0 started on the disk. Its export name has no ID. */
-    boolean mayHostInstanceWithoutId(UUID groupId, String diskName);
-
     List<String> listRunningServers(UUID groupId);
 
     /** Lists the plan's servers that are not confirmed as running. */

@@ -204,7 +204,6 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Attaches to a live disk or, with {@code backupId}, a backup's. The first five components are the export name's.
      *
      * @param unguardedWriter is logged before a successful reply, unless it is null
-     * @param requiresDriver the client may be a managed instance without an ID, which must not share a disk with an external server
      */
     @Wire(17)
     record Attach(
@@ -213,11 +212,10 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) @Nullable String backupId,
             @Wire(4) @Nullable UUID instanceId,
             @Wire(7) @Nullable Long instanceNumber,
-            @Wire(5) @Nullable UnguardedWriter unguardedWriter,
-            @Wire(6) boolean requiresDriver)
+            @Wire(5) @Nullable UnguardedWriter unguardedWriter)
             implements GroupRequest<GroupReply.Attached> {
         public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
-            this(diskName, epoch, backupId, null, null, null, false);
+            this(diskName, epoch, backupId, null, null, null);
         }
     }
 

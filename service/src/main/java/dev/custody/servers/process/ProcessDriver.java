@@ -8,7 +8,6 @@ import dev.custody.servers.ServerInstance;
 import dev.custody.servers.process.ProcessRecord.StopPhase;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,6 +101,16 @@ public final class ProcessDriver implements ServerDriver {
         return processes;
     }
 
+    /** Throws if {@link #open} could not adopt one of the running servers. It changes nothing. */
+    public static void checkAdoption(Path dataDirectory) throws IOException {
+        ProcessScan scan = ProcessScan.scanProcesses();
+        for (ProcessRecord record : new ProcessRecordStore(dataDirectory).readRecords(scan)) {
+            if (!scan.listProcesses(record, null).isEmpty()) {
+                var _ = record.requireDriver();
+            }
+        }
+    }
+
     /** Calls {@code bind} with the path of the gateway's Unix socket, if a new or adopted machine may need it. */
     public void bindGatewaySocket(Consumer<Path> bind) throws IOException {
         boolean hasQemuDriver =
@@ -164,7 +173,7 @@ public final class ProcessDriver implements ServerDriver {
             return State.PAUSED;
         }
         if (leader != null) {
-            QemuMonitor monitor = findMonitor(record, leader);
+            QemuMonitor monitor = findMonitor(record);
             return monitor == null ? State.RUNNING : inspectMachine(instance, monitor);
         }
         List<ProcessStatus> processes = listProcesses(instance);
@@ -186,7 +195,7 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public void requestStop(ServerInstance instance) throws IOException {
         ProcessStatus leader = getRecord(instance).findLiveLeader();
-        QemuMonitor monitor = leader == null ? null : findMonitor(getRecord(instance), leader);
+        QemuMonitor monitor = leader == null ? null : findMonitor(getRecord(instance));
         if (monitor != null) {
             // SIGTERM would end the machine as a power cut does, without the writes in the guest's cache.
             sendPowerSignal(instance, monitor);
@@ -221,30 +230,18 @@ public final class ProcessDriver implements ServerDriver {
     }
 
     private void sendPowerSignal(ServerInstance instance, QemuMonitor monitor) throws IOException {
-        monitor.pressPowerButton();
+        monitor.sendSystemPowerdown();
         powerSignalNanos.put(instance.instanceId(), System.nanoTime());
     }
 
     /** Returns null unless the instance is a virtual machine. */
-    private @Nullable QemuMonitor findMonitor(ProcessRecord record, ProcessStatus leader) {
-        if (record.driver() != null) {
-            return findRecordedMonitor(record);
-        }
-        ServerInstance instance = record.instance();
-        QemuMonitor monitor = QemuMonitor.locateEarlierSocket(instance, leader.pid());
-        boolean isMachine = definitions.containsKey(instance.driverName())
-                ? hasQemuDefinition(instance)
-                : Files.exists(monitor.socket());
-        return isMachine ? monitor : null;
-    }
-
-    private static @Nullable QemuMonitor findRecordedMonitor(ProcessRecord record) {
+    private static @Nullable QemuMonitor findMonitor(ProcessRecord record) {
         String socket = record.driver() == null ? null : record.driver().monitorSocket();
         return socket == null ? null : new QemuMonitor(Path.of(socket));
     }
 
     private void deleteRecord(ProcessRecord record) throws IOException {
-        QemuMonitor monitor = findRecordedMonitor(record);
+        QemuMonitor monitor = findMonitor(record);
         if (monitor != null) {
             monitor.deleteDirectory();
         }
@@ -256,14 +253,12 @@ public final class ProcessDriver implements ServerDriver {
             deleteRecord(record);
             return;
         }
+        adoptedStopGraces.put(
+                record.instance().driverName(),
+                Duration.ofMillis(record.requireDriver().stopGraceMillis()));
         ProcessStatus oldest = processes.getFirst();
         if (record.leader() == null && oldest.pid() == oldest.sessionId()) {
             saveRecord(record.withLeader(oldest));
-        }
-        if (record.driver() != null) {
-            adoptedStopGraces.put(
-                    record.instance().driverName(),
-                    Duration.ofMillis(record.driver().stopGraceMillis()));
         }
         knownProcesses.put(record.instance().instanceId(), processes);
         records.putIfAbsent(record.instance().instanceId(), record);

@@ -47,6 +47,16 @@ record ProcessRecord(
         SIGNALLED
     }
 
+    /** Without its driver's settings, a machine could only be stopped as by a power cut. */
+    Driver requireDriver() {
+        if (driver == null) {
+            throw new IllegalArgumentException(
+                    "server %s of group %s was started by release 0.2.0 or earlier, and cannot be adopted; shut it down before the upgrade, so that release 0.3.0 starts it again"
+                            .formatted(instance.serverName(), instance.groupName()));
+        }
+        return driver;
+    }
+
     ProcessRecord withStopPhase(StopPhase phase) {
         return new ProcessRecord(formatVersion, dataDirectory, instance, machineBootId, leader, driver, phase);
     }

@@ -129,11 +129,10 @@ final class ProcessRecordStore {
                     && Files.isRegularFile(descriptor)
                     && Files.getOwner(descriptor).equals(ProcessStatus.readCurrentUser());
             ProcessRecord record = isRecord ? readRecord(descriptor) : null;
-            // The link's permissions show the descriptor's access mode. Releases up to 0.2.0 opened it for reading.
+            // The link's permissions show the descriptor's access mode.
             boolean isInherited = record != null
-                    && (record.driver() == null
-                            || Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
-                                    .containsAll(Set.of(OWNER_READ, OWNER_WRITE)));
+                    && Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
+                            .containsAll(Set.of(OWNER_READ, OWNER_WRITE));
             return isInherited ? record : null;
         } catch (IOException _) {
             // The process has exited, has no such descriptor, or belongs to another user or release.

@@ -33,12 +33,6 @@ record QemuMonitor(Path socket) {
                 .toAbsolutePath());
     }
 
-    /** Releases up to 0.2.0 put the socket in the working directory, whose own path may exceed a socket's 107 bytes. */
-    static QemuMonitor locateEarlierSocket(ServerInstance instance, long pid) {
-        String name = instance.serverName() + (instance.diskNames() == null ? ".qmp" : ".driver-qmp");
-        return new QemuMonitor(Path.of("/proc/" + pid + "/cwd", name));
-    }
-
     /** The socket has no authentication, so only the node's user may reach it. Fails if the directory exists. */
     void createDirectory() throws IOException {
         Files.createDirectory(
@@ -51,7 +45,7 @@ record QemuMonitor(Path socket) {
     }
 
     /** Asks the guest to shut down. QEMU exits once it has. */
-    void pressPowerButton() throws IOException {
+    void sendSystemPowerdown() throws IOException {
         if (runCommand("query-status").path("status").asText().equals("paused")) {
             runCommand("cont");
         }

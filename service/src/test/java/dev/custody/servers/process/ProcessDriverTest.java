@@ -31,6 +31,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessDriverTest {
+    private static final ProcessRecord.Driver RECORDED_DRIVER = new ProcessRecord.Driver(1000, null);
+
     private final ServerInstance instance = new ServerInstance(
             UUID.randomUUID(), "orders", "db", "test", 7, new DirectiveVersion(1, 2, 0), List.of("data"));
 
@@ -127,7 +129,7 @@ class ProcessDriverTest {
     void sendsSigtermIfNodeCrashedBetweenRecordAndSignal() throws IOException {
         startSessionLeader(openDriver("sleep", "60"));
         var store = new ProcessRecordStore(dataDirectory);
-        ProcessRecord earlierReleaseRecord = store.createRecord(instance, null);
+        ProcessRecord earlierReleaseRecord = store.createRecord(instance, RECORDED_DRIVER);
         assertThat(openDriver("false").wasStopRequested(instance)).isFalse();
         store.deleteRecord(instance);
         store.updateRecord(earlierReleaseRecord.withStopPhase(ProcessRecord.StopPhase.REQUESTED));
@@ -140,9 +142,23 @@ class ProcessDriverTest {
     }
 
     @Test
-    void adoptsProcessWhosePidWasNeverRecorded() throws IOException {
+    void refusesARecordWithoutDriverOnlyWhileItsProcessRuns() throws IOException {
         long pid = startSessionLeader(openDriver("sleep", "60"));
         new ProcessRecordStore(dataDirectory).createRecord(instance, null);
+
+        assertThatThrownBy(() -> ProcessDriver.checkAdoption(dataDirectory))
+                .hasMessageContaining("server db of group orders");
+        assertThatThrownBy(() -> openDriver("false")).hasMessageContaining("0.2.0 or earlier");
+
+        ProcessHandle.of(pid).orElseThrow().destroy();
+        await().until(() -> listPids().isEmpty());
+        assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
+    }
+
+    @Test
+    void adoptsProcessWhosePidWasNeverRecorded() throws IOException {
+        long pid = startSessionLeader(openDriver("sleep", "60"));
+        new ProcessRecordStore(dataDirectory).createRecord(instance, RECORDED_DRIVER);
 
         assertThat(openDriver("false").inspectInstance(instance)).isEqualTo(State.RUNNING);
         assertThat(listPids()).containsExactly(pid);
@@ -180,7 +196,7 @@ class ProcessDriverTest {
 
     @Test
     void forgetsRecordOfProcessThatNeverStarted() throws IOException {
-        new ProcessRecordStore(dataDirectory).createRecord(instance, null);
+        new ProcessRecordStore(dataDirectory).createRecord(instance, RECORDED_DRIVER);
 
         assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
     }
@@ -193,7 +209,7 @@ class ProcessDriverTest {
             var earlierProcess =
                     new ProcessStatus(status.pid(), 1, status.pid(), status.startTicks() - 1, false, false);
             var store = new ProcessRecordStore(dataDirectory);
-            store.updateRecord(store.createRecord(instance, null).withLeader(earlierProcess));
+            store.updateRecord(store.createRecord(instance, RECORDED_DRIVER).withLeader(earlierProcess));
 
             assertThat(listPids()).isEmpty();
             assertThat(openDriver("false").listAdoptedInstances()).isEmpty();
