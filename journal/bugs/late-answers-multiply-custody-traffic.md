@@ -1,4 +1,4 @@
-# Late answers multiply the custody traffic (open)
+# Late answers multiplied the custody traffic
 
 - **Found by** a model-run test suite on 2 cores that other work shared. `CrashedResyncIT` timed out, and `FlappingLinkIT` sent 19.6 MB against its limit of 14.7 MB.
 - **Cause.** `PeerChannel` resends an unanswered query after 0.5 to 2 s, however long answers take. `QueryResponder` takes a repeat for a lost answer, and answers it through all three replicas, which is
@@ -12,8 +12,18 @@
   | `CrashedResyncIT`, three runs at load averages of up to 335 on 32 cores | Two timed out in that step, and one in the first resync |
 
   No run had 2 cores to itself.
-- **Not fixed, and no fix was run.** These were rejected by reasoning only.
+- **Rejected** by reasoning only:
   - A longer resend interval delays contact after a failover, and with it the holding of the recovery point.
   - Answering each pending query once, or through fewer followers, saves under half of the messages.
   - A group cannot tell from its own answers that the direct path works, because it sends all repeats before the first answer arrives. A fix needs that evidence, and a round-trip estimate, for each shard and peer node.
-- **Test.** `LateAnswerTest.idleGroupSendsFewMessagesWhileAnswersAreLate`, expected to fail: an idle group sends 90 messages in 90 s instead of 8.
+  - A timeout from a measured round trip has no estimate for the first late exchange, and an outage inflates it.
+  - One message for all groups' reports saves frames, but not the building and handling of each report, which is what loads the event loop.
+- **Fix.** `PathMonitor` pings a peer node for all groups that wait for it. The ping and its reply pass through the same queues as the reports,
+  and a query is resent only after a later ping has returned, or on a new connection or primary. A command's query still gets two early copies through other nodes.
+  Each pending query is answered once, and only to its sender: the replicas' own probes now reveal a broken path to the primary.
+- **Failed attempt.** The first rule for that handover compared the primary's present silence with a follower's earlier replies. When the peer region died, it moved the role for nothing and delayed an automatic takeover, which `takesOverFromARegionThatIsLostNodeByNode` caught.
+- **Two tests failed by chance** on that attempt, because any change in the message count shifts the simulator's random numbers. Neither was changed.
+  `reachesRecoveryPointBoundInMostSeeds` got 5 of its 10 seeds; of 200 seeds, 170 reached the bound, against 176 before.
+  `resendsRefusedWritesTogetherAndAppliesThemInOrder` failed for 6 of 16 seeds, against 7 before, which is a weakness of the resending of refused writes.
+- **Test.** `LateAnswerTest.idleGroupSendsFewMessagesWhileAnswersAreLate`. Before the fix, an idle group sent 90 queries and answers in 90 s instead of 8.
+  It does not count pings and probes, whose rate is fixed for each node pair.

@@ -105,7 +105,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.transfers(),
                 shard.scans(),
                 shard.ticker(),
-                shard.linkViews(),
+                shard.paths(),
                 shard.outages(),
                 shard.branchBudget(),
                 shard.reserveLocks());

@@ -7,8 +7,8 @@ import dev.custody.group.io.ReadQueue;
 import dev.custody.group.io.WriteBudget;
 import dev.custody.group.peer.OutageMonitor;
 import dev.custody.group.peer.PathMessage;
+import dev.custody.group.peer.PathMonitor;
 import dev.custody.group.primary.BranchBudget;
-import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
@@ -59,7 +59,7 @@ public final class Shard {
         this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
         var reservations = new SpaceReservations(
                 context.loop(), context.regionNetwork(), store, branchLoad.getResyncReservedBytes());
-        var ticker = new PrimaryTicker(context.loop(), deferredTasks, context.linkNetwork(), primaries.values());
+        var ticker = new PrimaryTicker(context.loop(), deferredTasks, primaries.values());
         this.services = new ShardServices(
                 context,
                 store,
@@ -77,7 +77,7 @@ public final class Shard {
                         context.loop(), context.regionNetwork(), branchLoad.getReserveLockCount()),
                 new BranchBudget(context.loop(), store, context.catalog(), branchLoad, reservations::getTotalBytes),
                 ticker,
-                new LinkViews(context.loop(), context.regionNetwork(), context.linkNetwork(), ticker),
+                new PathMonitor(context, ticker, deferredTasks),
                 new OutageMonitor(context, ticker, this::leadsGroup),
                 primaries);
 
@@ -99,10 +99,10 @@ public final class Shard {
     public void start() {
         context.regionNetwork().registerHandler(GroupMessage.class, this::handleGroupMessage);
         context.linkNetwork().registerHandler(MirrorMessage.class, this::handleMirrorMessage);
-        context.regionNetwork().registerHandler(PathMessage.class, services.outages()::handleMessage);
-        context.linkNetwork().registerHandler(PathMessage.class, services.outages()::handleMessage);
+        context.regionNetwork().registerHandler(PathMessage.class, this::handlePathMessage);
+        context.linkNetwork().registerHandler(PathMessage.class, this::handlePathMessage);
         replicaManager.start();
-        services.ticker().start();
+        services.ticker().start(services.paths()::samplePaths);
         services.branchBudget().start();
         services.reservations().start();
         services.reserveLocks().start();
@@ -148,8 +148,6 @@ public final class Shard {
                 selectReservations(request.isLock()).handleReservation(sender.name(), request);
             case GroupMessage.SpaceAnswer answer ->
                 selectReservations(answer.isLock()).handleAnswer(sender.name(), answer);
-            case GroupMessage.LinkQuery _ -> services.linkViews().answerQuery(sender.name());
-            case GroupMessage.LinkAnswer answer -> services.linkViews().handleAnswer(sender.name(), answer);
         }
     }
 
@@ -207,6 +205,13 @@ public final class Shard {
     private void forwardToPrimary(@Nullable Placement placement, GroupMessage message) {
         if (placement != null && placement.primary() != null) {
             context.regionNetwork().send(placement.primary().name(), message);
+        }
+    }
+
+    private void handlePathMessage(NodeId sender, PathMessage message) {
+        switch (message) {
+            case PathMessage.NodePairMessage pairMessage -> services.paths().handleMessage(sender, pairMessage);
+            case PathMessage.OutageMessage outageMessage -> services.outages().handleMessage(sender, outageMessage);
         }
     }
 

@@ -4,8 +4,8 @@ import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.io.ReadQueue;
 import dev.custody.group.io.WriteBudget;
 import dev.custody.group.peer.OutageMonitor;
+import dev.custody.group.peer.PathMonitor;
 import dev.custody.group.primary.BranchBudget;
-import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
@@ -35,6 +35,6 @@ record ShardServices(
         SpaceReservations reserveLocks,
         BranchBudget branchBudget,
         PrimaryTicker ticker,
-        LinkViews linkViews,
+        PathMonitor paths,
         OutageMonitor outages,
         Map<UUID, GroupPrimary> primaries) {}

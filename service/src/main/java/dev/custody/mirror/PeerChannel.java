@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -26,8 +27,30 @@ public final class PeerChannel {
     private static final long MAX_RESEND_MILLIS = 2_000;
     private static final long ANSWER_TIMEOUT_MILLIS = 5_000;
 
+    /** A command has few seconds, and the path to the peer's primary may have failed unnoticed. */
+    private static final int UNCONDITIONAL_FRESH_SEND_COUNT = 3;
+
+    /** Tells a lost query from one that waits in a queue. */
+    public interface RoundTripCheck {
+        /** Returns whether a message sent to {@code peerNode} after {@code sentMillis} has had its reply. */
+        boolean confirmRoundTrip(String peerNode, long sentMillis);
+    }
+
+    /** The transmissions of one query. */
+    private static final class SendHistory {
+        int sendCount;
+        long lastSendMillis;
+
+        /** The peer's primary at the last transmission, and its connection's generation. */
+        @Nullable
+        String primaryNode;
+
+        long generation;
+    }
+
     private record FreshQuery(
             long startMillis,
+            SendHistory history,
             LongSupplier deadlineMillis,
             @Nullable UUID countedForkId,
             Consumer<@Nullable PeerReport> callback) {}
@@ -36,6 +59,7 @@ public final class PeerChannel {
     private final String groupName;
     private final EventLoop loop;
     private final Network link;
+    private final RoundTripCheck paths;
     private final Supplier<PeerReport> localReport;
     private final LongSupplier peerLogIndex;
     private final Map<Long, FreshQuery> freshQueries = new LinkedHashMap<>();
@@ -66,20 +90,22 @@ public final class PeerChannel {
 
     private long pendingQueryMillis;
     private long pendingSinceMillis;
-    private long nextSendMillis = Long.MIN_VALUE;
-    private int sendCount;
+    private SendHistory pendingHistory = new SendHistory();
+    private long nextRefreshMillis = Long.MIN_VALUE;
 
     public PeerChannel(
             UUID groupId,
             String groupName,
             EventLoop loop,
             Network link,
+            RoundTripCheck paths,
             Supplier<PeerReport> localReport,
             LongSupplier peerLogIndex) {
         this.groupId = groupId;
         this.groupName = groupName;
         this.loop = loop;
         this.link = link;
+        this.paths = paths;
         this.localReport = localReport;
         this.peerLogIndex = peerLogIndex;
     }
@@ -102,8 +128,8 @@ public final class PeerChannel {
         pendingQueryId = generateQueryId();
         pendingQueryMillis = loop.getMonotonicMillis();
         pendingPeerLogIndex = peerLogIndex.getAsLong();
-        sendCount = 0;
-        sendPendingQueries();
+        pendingHistory = new SendHistory();
+        sendDueQueries();
     }
 
     /** Like {@link #exchangeReports}, unless an exchange is already under way. */
@@ -183,9 +209,13 @@ public final class PeerChannel {
         long startMillis = loop.getMonotonicMillis();
         freshQueries.put(
                 generateQueryId(),
-                new FreshQuery(startMillis, () -> startMillis + timeout.get().toMillis(), countedForkId, callback));
-        sendCount = 0;
-        sendPendingQueries();
+                new FreshQuery(
+                        startMillis,
+                        new SendHistory(),
+                        () -> startMillis + timeout.get().toMillis(),
+                        countedForkId,
+                        callback));
+        sendDueQueries();
     }
 
     /** Records a query from {@code senderName}, and asks in return unless that node has answered recently. */
@@ -246,7 +276,7 @@ public final class PeerChannel {
         }
         FreshQuery query = freshQueries.remove(answer.queryId());
         if (!hasPendingQueries()) {
-            nextSendMillis = loop.getMonotonicMillis()
+            nextRefreshMillis = loop.getMonotonicMillis()
                     + REFRESH_MILLIS
                     + loop.getRandom().nextLong(REFRESH_MILLIS / 4);
         }
@@ -264,20 +294,18 @@ public final class PeerChannel {
         detectInterruption(nowMillis);
         if (inContact && peerNode != null) {
             boolean timedOut = pendingQueryId != 0 && nowMillis - pendingSinceMillis > ANSWER_TIMEOUT_MILLIS;
-            inContact = !timedOut && link.isReachable(peerNode);
+            inContact = !timedOut;
             long generation = link.getConnectionGeneration(peerNode);
-            if (!inContact || generation != connectionGeneration) {
+            if (generation != connectionGeneration) {
                 connectionGeneration = generation;
                 exchangeReports();
             }
             verifyContactIfQuorumIsLost();
         }
-        if (nowMillis >= nextSendMillis) {
-            if (hasPendingQueries()) {
-                sendPendingQueries();
-            } else {
-                exchangeReports();
-            }
+        if (hasPendingQueries()) {
+            sendDueQueries();
+        } else if (nowMillis >= nextRefreshMillis) {
+            exchangeReports();
         }
     }
 
@@ -321,39 +349,66 @@ public final class PeerChannel {
         return pendingQueryId != 0 || !freshQueries.isEmpty();
     }
 
-    private void sendPendingQueries() {
-        String destination = chooseDestination();
-        if (destination == null) {
-            // Stay due, so that the first tick after the link heals sends.
-            nextSendMillis = Long.MIN_VALUE;
-            return;
-        }
-        sendCount++;
-        nextSendMillis = loop.getMonotonicMillis()
-                + (freshQueries.isEmpty() ? Math.min(MAX_RESEND_MILLIS, sendCount * RESEND_MILLIS) : RESEND_MILLIS);
-        PeerReport report = localReport.get();
+    private void sendDueQueries() {
         if (pendingQueryId != 0) {
-            link.send(destination, new CustodyQuery(groupId, groupName, pendingQueryId, false, report, null));
+            sendIfDue(pendingQueryId, pendingHistory, null);
         }
-        freshQueries.forEach((queryId, query) -> link.send(
-                destination, new CustodyQuery(groupId, groupName, queryId, true, report, query.countedForkId())));
+        freshQueries.forEach((queryId, query) -> sendIfDue(queryId, query.history(), query));
     }
 
-    /** Tries the last known primary first, then random nodes, which forward to the current one. */
-    private @Nullable String chooseDestination() {
+    private void sendIfDue(long queryId, SendHistory history, @Nullable FreshQuery fresh) {
         String lastNode = findLastPeerNode();
-        if (sendCount == 0 && lastNode != null && link.isReachable(lastNode)) {
-            return lastNode;
+        String primaryNode = (lastNode != null && link.isReachable(lastNode)) ? lastNode : null;
+        long generation = primaryNode == null ? 0 : link.getConnectionGeneration(primaryNode);
+        if (!Objects.equals(primaryNode, history.primaryNode) || generation != history.generation) {
+            history.sendCount = 0;
         }
-        List<String> nodeNames = link.listNodes();
-        int firstIndex = nodeNames.isEmpty() ? 0 : loop.getRandom().nextInt(nodeNames.size());
-        for (int offset = 0; offset < nodeNames.size(); offset++) {
-            String nodeName = nodeNames.get((firstIndex + offset) % nodeNames.size());
-            if (link.isReachable(nodeName)) {
-                return nodeName;
-            }
+        String destination =
+                isDue(history, primaryNode, fresh != null) ? chooseDestination(history, primaryNode) : null;
+        if (destination == null) {
+            return;
         }
-        return null;
+        history.sendCount++;
+        history.lastSendMillis = loop.getMonotonicMillis();
+        history.primaryNode = primaryNode;
+        history.generation = generation;
+        link.send(
+                destination,
+                new CustodyQuery(
+                        groupId,
+                        groupName,
+                        queryId,
+                        fresh != null,
+                        localReport.get(),
+                        fresh == null ? null : fresh.countedForkId()));
+    }
+
+    /** On an unbroken connection, a query is resent only once a later message has overtaken it, so no queue multiplies it. */
+    private boolean isDue(SendHistory history, @Nullable String primaryNode, boolean isFresh) {
+        if (history.sendCount == 0) {
+            return true;
+        }
+        long elapsedMillis = loop.getMonotonicMillis() - history.lastSendMillis;
+        long delayMillis = isFresh ? RESEND_MILLIS : Math.min(MAX_RESEND_MILLIS, history.sendCount * RESEND_MILLIS);
+        // The check starts early, so that its round trip does not delay the resend.
+        boolean mayBeLost = elapsedMillis >= delayMillis / 2
+                && (primaryNode == null
+                        || (isFresh && history.sendCount < UNCONDITIONAL_FRESH_SEND_COUNT)
+                        || paths.confirmRoundTrip(primaryNode, history.lastSendMillis));
+        return elapsedMillis >= (mayBeLost ? delayMillis : REFRESH_MILLIS);
+    }
+
+    /** The known primary gets the first copy and every third. The others go to random nodes, which forward them. */
+    private @Nullable String chooseDestination(SendHistory history, @Nullable String primaryNode) {
+        if (primaryNode != null && history.sendCount % UNCONDITIONAL_FRESH_SEND_COUNT == 0) {
+            return primaryNode;
+        }
+        List<String> otherNodes = link.listNodes().stream()
+                .filter(nodeName -> !nodeName.equals(primaryNode) && link.isReachable(nodeName))
+                .toList();
+        return otherNodes.isEmpty()
+                ? primaryNode
+                : otherNodes.get(loop.getRandom().nextInt(otherNodes.size()));
     }
 
     /** Random, so that an answer to an earlier primary or boot never matches. */

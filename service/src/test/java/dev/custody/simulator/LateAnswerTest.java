@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages wait in front of every node, as they do in overloaded event loops. None is lost, and heartbeats pass. */
 final class LateAnswerTest {
@@ -24,9 +23,6 @@ final class LateAnswerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a late query is resent every 2 s, and each copy is answered through all three replicas",
-            withExceptions = AssertionError.class)
     void idleGroupSendsFewMessagesWhileAnswersAreLate() {
         assertThat(countIdleMessages(Duration.ofSeconds(4))).isLessThanOrEqualTo(MAX_MESSAGE_COUNT);
     }

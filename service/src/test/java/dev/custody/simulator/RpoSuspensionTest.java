@@ -5,7 +5,6 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.peer.PathMessage;
-import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
@@ -122,7 +121,7 @@ final class RpoSuspensionTest {
         pair.north
                 .region()
                 .getNetwork()
-                .setDropFilter(message -> message instanceof GroupMessage.LinkAnswer
+                .setDropFilter(message -> message instanceof PathMessage.LinkAnswer
                         || (!hasObservations && message instanceof PathMessage));
 
         pair.link.partitionNodes(

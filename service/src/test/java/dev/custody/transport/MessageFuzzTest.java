@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.RegionIdentity;
 import dev.custody.formats.GoldenFiles;
+import dev.custody.group.peer.PathMessage;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupMessage;
@@ -131,7 +132,7 @@ final class MessageFuzzTest {
                                         false)),
                         new RelayMessage.Envelope(RawPeer.ID, "a", TestNode.BULK_FLOW, new byte[] {1, 2, 3}),
                         new RelayMessage.RouteProbe(RawPeer.ID, "a", true),
-                        new GroupMessage.LinkAnswer(true, List.of("south-1")),
+                        new PathMessage.LinkAnswer(true, List.of("south-1")),
                         new GroupMessage.SpaceReservation(id, 1, 1, false),
                         new GroupMessage.SpaceAnswer(1, -1, false, false),
                         new GroupMessage.ClientsQuery(1, "g"),

@@ -8,7 +8,6 @@ import dev.custody.group.delta.DeltaReceiver;
 import dev.custody.group.delta.DeltaSender;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.BranchBudget;
-import dev.custody.group.primary.LinkViews;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
@@ -87,7 +86,7 @@ public final class GroupMirror {
             TransferScheduler transfers,
             ScanQueue scans,
             PrimaryTicker ticker,
-            LinkViews linkViews,
+            PathMonitor paths,
             OutageMonitor outages,
             BranchBudget budget,
             SpaceReservations reserveLocks) {
@@ -101,6 +100,7 @@ public final class GroupMirror {
                 context.getGroupName(),
                 context.getLoop(),
                 link,
+                paths::confirmRoundTrip,
                 localReport::buildReport,
                 this::getPeerLogIndex);
         this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers, budget);
@@ -111,7 +111,7 @@ public final class GroupMirror {
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.isDrill = Names.isDrillName(context.getGroupName());
         this.contact = new PeerContact(context, channel, outages);
-        this.linkHandover = new LinkHandover(context, channel, contact, link, linkViews);
+        this.linkHandover = new LinkHandover(context, channel, contact, link, paths);
         this.forkCheck = new ForkCheck(context, channel);
         this.completeness = new StandbyCompleteness(context);
     }

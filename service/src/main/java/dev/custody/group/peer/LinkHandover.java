@@ -1,12 +1,13 @@
 package dev.custody.group.peer;
 
-import dev.custody.group.primary.LinkViews;
+import dev.custody.group.peer.PathMessage.Observation;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.transport.Network;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /** Only a primary uses the link, so this moves the role to a follower that reaches the peer while this node does not. */
 public final class LinkHandover {
@@ -21,34 +22,34 @@ public final class LinkHandover {
     private final PeerChannel channel;
     private final PeerContact contact;
     private final Network link;
-    private final LinkViews views;
+    private final PathMonitor paths;
     private final Queue<WaitingTask> waitingTasks = new ArrayDeque<>();
 
     /** The replicas of this region to which the peer's primary loses its data, by its last report. */
     private List<String> stalledNodes = List.of();
 
-    LinkHandover(PrimaryContext context, PeerChannel channel, PeerContact contact, Network link, LinkViews views) {
+    LinkHandover(PrimaryContext context, PeerChannel channel, PeerContact contact, Network link, PathMonitor paths) {
         this.context = context;
         this.channel = channel;
         this.contact = contact;
         this.link = link;
-        this.views = views;
+        this.paths = paths;
     }
 
     /** Returns whether this node has no link, and a follower may have one. The regions are then not known to be cut off. */
     public boolean isHandoverExpected() {
         return !context.isLinkUp()
-                && context.getLog().listSuccessorNodes().stream().anyMatch(views::mayHaveLink);
+                && context.getLog().listSuccessorNodes().stream().anyMatch(paths::mayHaveLink);
     }
 
     /** Returns whether {@code nodeName} is known to reach the peer's replicas as well as this node does. */
     public boolean hasEqualLink(String nodeName) {
         return !context.isLinkUp()
                 || (!stalledNodes.contains(nodeName)
-                        && views.reachesPeerNode(nodeName, _ -> true)
+                        && paths.reachesPeerNode(nodeName, _ -> true)
                         && channel.getPeerReplicaNodes().stream()
                                 .filter(peerNode -> link.isReachable(peerNode) && !link.isBulkPathStalled(peerNode))
-                                .allMatch(peerNode -> views.reachesPeerNode(nodeName, peerNode::equals)));
+                                .allMatch(peerNode -> paths.reachesPeerNode(nodeName, peerNode::equals)));
     }
 
     /** Delays {@code task} while {@link #isHandoverExpected}. A handover drops it, and the caller repeats its request. */
@@ -77,12 +78,12 @@ public final class LinkHandover {
         if (stalledNodes.contains(link.getLocalNode().name())) {
             return context.getLog().listSuccessorNodes().stream()
                     .filter(follower ->
-                            !stalledNodes.contains(follower) && views.reachesPeerNode(follower, peerNode::equals))
+                            !stalledNodes.contains(follower) && paths.reachesPeerNode(follower, peerNode::equals))
                     .toList();
         }
         if (link.isBulkPathStalled(peerNode) && channel.listStalledReplicas().size() > 1) {
             return context.getLog().listSuccessorNodes().stream()
-                    .filter(follower -> views.reachesPeerNode(follower, peerNode::equals))
+                    .filter(follower -> paths.reachesPeerNode(follower, peerNode::equals))
                     .toList();
         }
         return List.of();
@@ -91,14 +92,16 @@ public final class LinkHandover {
     /** Heartbeats have their own connections, so they can pass on a path that loses all other messages. */
     private List<String> listSuccessorsForLostMessages() {
         OutagePoll poll = contact.findPoll();
-        if (poll == null
-                || !poll.isObservedBy(link.getLocalNode().name(), own -> own.silentMillis() >= MIN_REACHABLE_MILLIS)) {
+        if (poll == null) {
             return List.of();
         }
+        Predicate<Observation> isAheadOfPrimary = other -> other.reachableMillis() >= MIN_REACHABLE_MILLIS
+                && poll.isObservedBy(
+                        link.getLocalNode().name(),
+                        own -> own.silentMillis() - other.silentMillis() >= MIN_REACHABLE_MILLIS);
         return context.getLog().listSuccessorNodes().stream()
                 .filter(follower ->
-                        poll.isObservedBy(follower, other -> other.reachableMillis() >= MIN_REACHABLE_MILLIS)
-                                && views.reachesPeerNode(follower, _ -> true))
+                        poll.isObservedBy(follower, isAheadOfPrimary) && paths.reachesPeerNode(follower, _ -> true))
                 .toList();
     }
 
@@ -114,7 +117,7 @@ public final class LinkHandover {
         boolean isLinkUp = context.isLinkUp();
         return context.getLog().listSuccessorNodes().stream()
                 .filter(follower ->
-                        views.reachesLostPeerNode(follower, candidate -> !isLinkUp || candidate.equals(peerNode)))
+                        paths.reachesLostPeerNode(follower, candidate -> !isLinkUp || candidate.equals(peerNode)))
                 .toList();
     }
 }

@@ -89,7 +89,7 @@ public final class OutageMonitor {
         this.leadsGroup = leadsGroup;
     }
 
-    public void handleMessage(NodeId sender, PathMessage message) {
+    public void handleMessage(NodeId sender, PathMessage.OutageMessage message) {
         switch (message) {
             case PrimaryProbe probe -> answerProbe(sender.name(), probe);
             case PrimaryList list -> recordReplies(list);

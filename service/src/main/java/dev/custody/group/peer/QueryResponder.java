@@ -7,6 +7,8 @@ import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.QueryReceipt;
 import dev.custody.mirror.PeerReport;
 import dev.custody.transport.Network;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Answers the peer's custody queries with a report of committed state. */
@@ -14,17 +16,12 @@ final class QueryResponder {
     /** A group that cannot commit answers nothing. The peer resends a query that is dropped above this limit. */
     private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
 
-    /** An earlier copy of a query accompanies another query, and does not show that the answer is late. */
-    private static final long MIN_RECEIPT_DELAY_MILLIS = 400;
-
     private final PrimaryContext context;
     private final Network link;
     private final DeltaSender sender;
     private final LocalReport localReport;
-    private int unansweredQueryCount;
-    private long lastRoutineQueryId;
+    private final Set<Long> unansweredQueryIds = new HashSet<>();
     private long lastFreshQueryId;
-    private long lastFreshQueryMillis;
     private boolean isInterimAnswerPending;
 
     QueryResponder(PrimaryContext context, Network link, DeltaSender sender, LocalReport localReport) {
@@ -35,23 +32,18 @@ final class QueryResponder {
     }
 
     void answerQuery(String peerNode, CustodyQuery query) {
-        boolean isRepeated = query.queryId() == lastRoutineQueryId;
-        if (!query.confirmTerm()) {
-            lastRoutineQueryId = query.queryId();
-        } else if (query.queryId() != lastFreshQueryId) {
+        if (query.confirmTerm()) {
+            if (query.queryId() == lastFreshQueryId && query.mayBelongToTakeover()) {
+                link.send(peerNode, new QueryReceipt(query.groupId()));
+            }
             lastFreshQueryId = query.queryId();
-            lastFreshQueryMillis = context.getLoop().getMonotonicMillis();
-        } else if (query.mayBelongToTakeover()
-                && context.getLoop().getMonotonicMillis() - lastFreshQueryMillis >= MIN_RECEIPT_DELAY_MILLIS) {
-            link.send(peerNode, new QueryReceipt(query.groupId()));
-        }
-        if (isRepeated && unansweredQueryCount > 0) {
+        } else if (unansweredQueryIds.contains(query.queryId())
+                || unansweredQueryIds.size() == MAX_UNANSWERED_QUERY_COUNT) {
             sendInterimAnswer(peerNode);
         }
-        if (unansweredQueryCount == MAX_UNANSWERED_QUERY_COUNT) {
+        if (unansweredQueryIds.size() == MAX_UNANSWERED_QUERY_COUNT || !unansweredQueryIds.add(query.queryId())) {
             return;
         }
-        unansweredQueryCount++;
         sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, applyCount));
     }
 
@@ -68,7 +60,7 @@ final class QueryResponder {
 
     private void sendAnswer(String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount) {
         Runnable answer = () -> {
-            unansweredQueryCount--;
+            unansweredQueryIds.remove(query.queryId());
             var message = new CustodyAnswer(
                     query.groupId(), query.queryId(), applyCount.apply(localReport.buildReport(query.confirmTerm())));
             link.send(peerNode, message);

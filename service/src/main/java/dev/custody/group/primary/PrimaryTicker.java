@@ -3,15 +3,13 @@ package dev.custody.group.primary;
 import dev.custody.runtime.DeferredTasks;
 import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.runtime.EventLoop;
-import dev.custody.transport.Network;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Passes time to a shard's primaries, at an interval that depends on their {@link Activity}, and to all of them whenever
@@ -34,10 +32,6 @@ public final class PrimaryTicker {
     /** A longer interval between two ticks means that this process was paused. */
     private static final long PAUSE_MILLIS = 2_000;
 
-    private record LinkState(String nodeName, boolean isReachable, long connectionGeneration) {}
-
-    private record ReachabilityChange(boolean isReachable, long timeMillis) {}
-
     /** What the ticker needs of a group's primary. */
     public interface Primary {
         Priority getPriority();
@@ -49,7 +43,6 @@ public final class PrimaryTicker {
 
     private final EventLoop loop;
     private final DeferredTasks deferredTasks;
-    private final Network link;
     private final Collection<? extends Primary> primaries;
     private final Set<Primary> busyPrimaries = new LinkedHashSet<>();
 
@@ -59,44 +52,32 @@ public final class PrimaryTicker {
     /** The primaries whose advance is queued, with its highest priority. It is never iterated. */
     private final Map<Primary, Priority> queuedPriorities = new HashMap<>();
 
-    private final Map<String, ReachabilityChange> lastChangesByPeerNode = new HashMap<>();
-
-    private List<LinkState> linkStates = List.of();
     private long nextWaitingMillis = Long.MIN_VALUE;
     private long nextIdleMillis = Long.MIN_VALUE;
     private long lastTickMillis;
     private long resumeMillis;
 
     /** {@code primaries} is a live view of the shard's primaries. */
-    public PrimaryTicker(
-            EventLoop loop, DeferredTasks deferredTasks, Network link, Collection<? extends Primary> primaries) {
+    public PrimaryTicker(EventLoop loop, DeferredTasks deferredTasks, Collection<? extends Primary> primaries) {
         this.loop = loop;
         this.deferredTasks = deferredTasks;
-        this.link = link;
         this.primaries = primaries;
     }
 
-    public void start() {
+    /** {@code samplePaths} is called on each tick, and returns whether the link has changed. */
+    public void start(BooleanSupplier samplePaths) {
         lastTickMillis = loop.getMonotonicMillis();
         resumeMillis = lastTickMillis;
         loop.scheduleRepeatedly(
                 () -> nonIdlePrimaries.isEmpty() && queuedPriorities.isEmpty()
                         ? EventLoop.IDLE_TICK_INTERVAL
                         : TICK_INTERVAL,
-                this::runTick);
+                () -> runTick(samplePaths.getAsBoolean()));
     }
 
     /** Returns when this process last started or resumed from a pause. Silence before that time proves nothing. */
     public long computeResumeMillis(long nowMillis) {
         return nowMillis - lastTickMillis > PAUSE_MILLIS ? nowMillis : resumeMillis;
-    }
-
-    /** Returns for how long, until {@code endMillis}, the reachability of {@code peerNode} had been {@code isReachable}. */
-    long measureReachabilityMillis(String peerNode, boolean isReachable, long endMillis) {
-        ReachabilityChange change = lastChangesByPeerNode.get(peerNode);
-        return change == null || change.isReachable() != isReachable || link.isReachable(peerNode) != isReachable
-                ? 0
-                : endMillis - Math.max(change.timeMillis(), computeResumeMillis(loop.getMonotonicMillis()));
     }
 
     public void markBusy(Primary primary) {
@@ -119,11 +100,11 @@ public final class PrimaryTicker {
         nonIdlePrimaries.remove(primary);
     }
 
-    private void runTick() {
+    private void runTick(boolean hasLinkChanged) {
         long nowMillis = loop.getMonotonicMillis();
         resumeMillis = computeResumeMillis(nowMillis);
         lastTickMillis = nowMillis;
-        selectDuePrimaries(nowMillis).forEach(this::requestAdvance);
+        selectDuePrimaries(nowMillis, hasLinkChanged).forEach(this::requestAdvance);
     }
 
     private void advanceIfQueued(Primary primary) {
@@ -144,8 +125,8 @@ public final class PrimaryTicker {
         }
     }
 
-    private Collection<? extends Primary> selectDuePrimaries(long nowMillis) {
-        if (updateLinkStates() || nowMillis >= nextIdleMillis) {
+    private Collection<? extends Primary> selectDuePrimaries(long nowMillis, boolean hasLinkChanged) {
+        if (hasLinkChanged || nowMillis >= nextIdleMillis) {
             nextIdleMillis = nowMillis + IDLE_INTERVAL_MILLIS;
             return primaries;
         }
@@ -154,20 +135,5 @@ public final class PrimaryTicker {
             return nonIdlePrimaries;
         }
         return busyPrimaries;
-    }
-
-    /** Returns whether any node of the peer region has come, gone or reconnected. */
-    private boolean updateLinkStates() {
-        List<LinkState> previousStates = linkStates;
-        linkStates = new ArrayList<>();
-        for (String nodeName : link.listNodes()) {
-            boolean isReachable = link.isReachable(nodeName);
-            linkStates.add(new LinkState(nodeName, isReachable, link.getConnectionGeneration(nodeName)));
-            ReachabilityChange change = lastChangesByPeerNode.get(nodeName);
-            if (change == null || change.isReachable() != isReachable) {
-                lastChangesByPeerNode.put(nodeName, new ReachabilityChange(isReachable, lastTickMillis));
-            }
-        }
-        return !linkStates.equals(previousStates);
     }
 }

@@ -112,12 +112,4 @@ public sealed interface GroupMessage extends Message {
             @Wire(2) long unreservedBytes,
             @Wire(3) boolean isAmple,
             @Wire(4) boolean isLock) implements GroupMessage {}
-
-    /** Asks another node of the region which nodes of the peer region it reaches. */
-    @Wire(111)
-    record LinkQuery() implements GroupMessage {}
-
-    /** {@code stablePeerNodes} have been reachable without interruption for some seconds. */
-    @Wire(112)
-    record LinkAnswer(@Wire(1) boolean isLinkUp, @Wire(2) List<String> stablePeerNodes) implements GroupMessage {}
 }
