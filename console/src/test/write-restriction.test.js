@@ -24,6 +24,8 @@ testPage('names the held groups in a command that releases their writes', '', as
   await cluster.runLocalCommand('link', 'cut');
   await writeBlock('orders', 'ledger');
   await waitForText(page, 'Writes are held in 1 group.');
+  await waitForText(page, 'The RPO of 1 group is suspended by a cut between the regions.');
+  assert.deepEqual((await cluster.runCommand('status')).suspended_groups, { cut: ['orders'] });
   const heldWrite = writeBlock('ledger');
   const groupPage = await openTab('groups?id=ledger');
   await waitForText(groupPage, 'custody mirror pause ledger');

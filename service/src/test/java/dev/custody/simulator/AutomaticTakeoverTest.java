@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
@@ -77,6 +78,21 @@ final class AutomaticTakeoverTest {
         takeOverAndFailBack();
 
         checkPeriodIsDoubled();
+    }
+
+    @Test
+    void newGroupInheritsNoDoubledPeriodFromItsName() {
+        takeOverAndFailBack();
+        var creation =
+                new GroupRequest.ApplySpec(pair.north.awaitDetail(GROUP_NAME).spec(), false);
+        pair.runJob(pair.north, JobAction.DELETE_GROUP);
+        pair.north.awaitReply(GROUP_NAME, creation);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        cutLinkFor(PERIOD.plusSeconds(14));
+
+        assertThat(getSouthState()).isEqualTo(CustodyState.ACTIVE);
     }
 
     @Test

@@ -65,6 +65,20 @@ abstract class JobCommand extends ClusterCommand {
         return runJobs(List.of(region), order, followUp);
     }
 
+    /** Runs a takeover or a release, and only then asks the other region which groups {@code --split} has left out. */
+    final int runCustodyJob(ClusterClient cluster, String regionName, JobRunner.Order order) {
+        int exitCode = runJob(cluster.getRegion(regionName), order, FollowUp.NONE);
+        if (!order.groups().split()) {
+            return exitCode;
+        }
+        OmittedSplits omitted = OmittedSplits.findGroups(
+                cluster.queryGroups(order.groups()).groups(),
+                regionName,
+                cluster.getPeerOf(regionName).getRegionName());
+        omitted.printWarnings(output);
+        return omitted.adjustExitCode(exitCode);
+    }
+
     /** Submits {@code order}, waits unless told not to, prints the result and returns the exit code. */
     final int runJobs(List<ApiClient> regions, JobRunner.Order order, FollowUp followUp) {
         return reportErrors(regions, order, () -> runAndReport(regions, order, getDeadline(), followUp));

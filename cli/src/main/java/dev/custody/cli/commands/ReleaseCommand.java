@@ -12,6 +12,6 @@ final class ReleaseCommand extends JobSubmitCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        return runJob(cluster.getRegion(regionName), createOrder(JobAction.RELEASE, false), FollowUp.NONE);
+        return runCustodyJob(cluster, regionName, createOrder(JobAction.RELEASE, false));
     }
 }

@@ -17,6 +17,6 @@ final class TakeoverCommand extends JobSubmitCommand {
 
     @Override
     int runCommand(ClusterClient cluster) {
-        return runJob(cluster.getRegion(regionName), createOrder(JobAction.TAKEOVER, force), FollowUp.NONE);
+        return runCustodyJob(cluster, regionName, createOrder(JobAction.TAKEOVER, force));
     }
 }

@@ -87,7 +87,7 @@ record DeltaRules(PrimaryContext context, LongSupplier ageMillis, ZeroDeltas zer
                 && holdsCustody(context.getProposed());
     }
 
-    /** A group that only reports its lag is never in enforcement, so its age decides. */
+    /** A group that only reports its lag has no bound, so its age decides. */
     private boolean isProtected(PeerReport report) {
         if (getSpec().rpoPolicy() != GroupSpec.RpoPolicy.REPORT) {
             return context.getProposed().holdsObjective();
