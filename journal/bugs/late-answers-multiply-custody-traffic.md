@@ -25,5 +25,7 @@
 - **Two tests failed by chance** on that attempt, because any change in the message count shifts the simulator's random numbers. Neither was changed.
   `reachesRecoveryPointBoundInMostSeeds` got 5 of its 10 seeds; of 200 seeds, 170 reached the bound, against 176 before.
   `resendsRefusedWritesTogetherAndAppliesThemInOrder` failed for 6 of 16 seeds, against 7 before, which is a weakness of the resending of refused writes.
+- **A test was replaced.** The reseed case of `StrictPolicyTest.holdsWritesUntilTheOutageEnds` submitted a reseed and then waited for a write, so the two raced. With the new random numbers the reseed won,
+  and the write was held, as the policy requires. `holdsWritesUntilAReseedEnds` has the same assertions, with and without a write before the reseed.
 - **Test.** `LateAnswerTest.idleGroupSendsFewMessagesWhileAnswersAreLate`. Before the fix, an idle group sent 90 queries and answers in 90 s instead of 8.
   It does not count pings and probes, whose rate is fixed for each node pair.

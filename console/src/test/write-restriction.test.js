@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { waitForText } from './browser.js';
+import { saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
 const { cluster, openTab, testPage } = await startSuite([
@@ -26,6 +26,7 @@ testPage('names the held groups in a command that releases their writes', '', as
   await waitForText(page, 'Writes are held in 1 group.');
   await waitForText(page, 'The RPO of 1 group is suspended by a cut between the regions.');
   assert.deepEqual((await cluster.runCommand('status')).suspended_groups, { cut: ['orders'] });
+  await saveScreenshots(page, 'rpo-suspension');
   const heldWrite = writeBlock('ledger');
   const groupPage = await openTab('groups?id=ledger');
   await waitForText(groupPage, 'custody mirror pause ledger');

@@ -41,10 +41,28 @@ final class StrictPolicyTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RESEED")
     void holdsWritesUntilTheOutageEnds(Outage outage) {
         Runnable endOutage = startOutage(outage);
         exceedObjective(pair.north);
+
+        assertHoldsWritesUntil(endOutage);
+    }
+
+    /** A reseeded standby lacks every write, so even the first one is held once the sender knows of the reseed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesUntilAReseedEnds(boolean hasUnmirroredWrite) {
+        if (hasUnmirroredWrite) {
+            pair.writeBytes(pair.north, BLOCK_BYTES);
+        }
+        Runnable endOutage = startOutage(Outage.RESEED);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+
+        assertHoldsWritesUntil(endOutage);
+    }
+
+    private void assertHoldsWritesUntil(Runnable endOutage) {
         CompletableFuture<Void> write = startHeldWrite();
 
         endOutage.run();
