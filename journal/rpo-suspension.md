@@ -42,3 +42,5 @@ primary instead logs its own value once (`confirmed`), which makes all replicas 
 - `report` to `enforce` holds a group that is behind at once. It is none of the listed reasons.
 
 The original MTU script is lost, so it remains an inference that one of these paths caused those four runs. The history checker now has the fault (`wrong_mtu`).
+One audit with three such faults kept `BOUNDED_LAG`: 11,470 writes, 4,025 of 10,095 statuses `held`, and no `cut`. The same audit of the earlier code passed
+too, so it does not reproduce those runs. One path remains by design: a standby group without a primary for 50 s counts as a cut, whatever the cause.
