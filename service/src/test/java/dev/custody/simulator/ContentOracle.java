@@ -242,6 +242,7 @@ final class ContentOracle {
             return regions.stream()
                     .flatMap(side -> side.sessions().stream())
                     .filter(session -> backups.wasRead(forkId)
+                            && backups.getContent(forkId).version() != null
                             && session.hasWritten(backups.getContent(forkId).version()))
                     .mapToLong(Session::epoch)
                     .min()
