@@ -4,7 +4,8 @@ import java.util.Comparator;
 
 /** An entry of a group's log, ordered as in a log comparison. */
 public record LogPosition(
-        @Stored("term") long term, @Stored("index") long index) implements Comparable<LogPosition> {
+        @Wire(1) @Stored("term") long term,
+        @Wire(2) @Stored("index") long index) implements Comparable<LogPosition> {
     private static final Comparator<LogPosition> ORDER =
             Comparator.comparingLong(LogPosition::term).thenComparingLong(LogPosition::index);
 

@@ -6,23 +6,33 @@ import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.CopyProbe;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
+import dev.custody.storage.CopyBasis;
+import dev.custody.storage.CopyStaging;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaImport;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Receives an image of the primary's replica. The local copy is untouched until the image is complete. */
+/** Receives what the local replica lacks of the primary's. The local replica is untouched until that is complete. */
 final class CopyReceiver {
     private static final Logger LOG = LoggerFactory.getLogger(CopyReceiver.class);
     private static final int IDLE_TIMEOUT_TICKS = 40;
 
     private final ReplicationContext context;
     private final NodeId primaryNode;
-    private final CopyOffer offer;
+    private final LocalCopy copy;
+    private final CopyStaging staging;
+
+    /** The local entries up to this index are applied first, because the primary may not know their changes. */
+    private final long commitIndex;
+
     private final Consumer<ReplicaImport> onComplete;
     private final PermitQueue.Permit permit;
+    private CopyOffer offer;
+    private List<CopyBasis> bases = List.of();
     private @Nullable ReplicaImport replicaImport;
     private long receivedChunkCount;
     private long writtenChunkCount;
@@ -31,19 +41,31 @@ final class CopyReceiver {
     private boolean isAccepted;
     private boolean failed;
 
-    CopyReceiver(ReplicationContext context, NodeId primaryNode, CopyOffer offer, Consumer<ReplicaImport> onComplete) {
+    CopyReceiver(
+            ReplicationContext context,
+            NodeId primaryNode,
+            CopyOffer offer,
+            LocalCopy copy,
+            long commitIndex,
+            Consumer<ReplicaImport> onComplete) {
+        this.copy = copy;
+        this.commitIndex = commitIndex;
         this.context = context;
         this.primaryNode = primaryNode;
         this.offer = offer;
         this.onComplete = onComplete;
         lastMessageTick = context.getTickCount();
-        permit = context.importPermits().requestPermit(this::acceptIfImageFits);
+        staging = copy.getStore().getStaging();
+        permit = context.importPermits().requestPermit(this::getPriority, this::acceptIfImageFits);
     }
 
-    void receiveOffer() {
+    void receiveOffer(CopyOffer repeatedOffer) {
+        offer = repeatedOffer;
         lastMessageTick = context.getTickCount();
         if (permit.isGranted()) {
             acceptIfImageFits();
+        } else {
+            context.importPermits().reviewPriorities();
         }
     }
 
@@ -64,11 +86,24 @@ final class CopyReceiver {
             failed = true;
             return;
         }
-        if (replicaImport == null && message.header() != null) {
-            replicaImport = context.store().startImport(offer.groupId(), message.header());
+        try {
+            if (replicaImport == null && message.header() != null) {
+                replicaImport = staging.startImport(message.header());
+                bases = List.of();
+            }
+            if (replicaImport != null) {
+                writeChunk(replicaImport, chunk);
+            }
+        } catch (IllegalArgumentException exception) {
+            LOG.warn("groupId={}: invalid chunk from node={}", offer.groupId(), primaryNode.name(), exception);
+            failed = true;
         }
-        if (replicaImport != null) {
-            writeChunk(replicaImport, chunk);
+    }
+
+    /** Accepts the offer as soon as the local replica is ready. */
+    void reconcileState() {
+        if (permit.isGranted() && !isAccepted) {
+            acceptIfImageFits();
         }
     }
 
@@ -84,9 +119,17 @@ final class CopyReceiver {
         }
     }
 
+    private CopyPriority getPriority() {
+        return new CopyPriority(offer.replicaCount(), offer.byteCount());
+    }
+
     /** Images that fit only one at a time would fill the volume together, and all be abandoned. */
     private void acceptIfImageFits() {
-        if (!isAccepted && !failed) {
+        if (!isAccepted
+                && !failed
+                && (copy.getAppliedIndex() >= commitIndex || copy.isDamaged())
+                && staging.prepareImport()) {
+            bases = staging.listBases(!copy.isDamaged());
             long availableBytes = context.store().getAvailableBytes();
             isAccepted = context.store().getImportSpace().tryReserveBytes(offer.byteCount(), availableBytes);
             reservedBytes = isAccepted ? offer.byteCount() : 0;
@@ -104,21 +147,16 @@ final class CopyReceiver {
     }
 
     private void writeChunk(ReplicaImport target, ReplicaChunk chunk) {
-        try {
-            target.writeChunk(chunk, () -> {
-                writtenChunkCount++;
-                releaseSpace((long) chunk.blocks().getDataBlockCount() * Blocks.BLOCK_BYTES);
-                if (chunk.last()) {
-                    onComplete.accept(target);
-                } else {
-                    sendProgress(0);
-                }
-            });
-            receivedChunkCount++;
-        } catch (IllegalArgumentException exception) {
-            LOG.warn("groupId={}: invalid chunk from node={}", offer.groupId(), primaryNode.name(), exception);
-            failed = true;
-        }
+        target.writeChunk(chunk, () -> {
+            writtenChunkCount++;
+            releaseSpace((long) chunk.blocks().getDataBlockCount() * Blocks.BLOCK_BYTES);
+            if (chunk.last()) {
+                onComplete.accept(target);
+            } else {
+                sendProgress(0);
+            }
+        });
+        receivedChunkCount++;
     }
 
     private void sendProgress(long lossRound) {
@@ -126,6 +164,6 @@ final class CopyReceiver {
                 .send(
                         primaryNode,
                         new CopyProgress(
-                                offer.groupId(), offer.term(), offer.sessionId(), writtenChunkCount, lossRound));
+                                offer.groupId(), offer.term(), offer.sessionId(), writtenChunkCount, lossRound, bases));
     }
 }

@@ -6,48 +6,58 @@ import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.CopyProbe;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
+import dev.custody.storage.CopyBasis;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
 import dev.custody.storage.ReplicaHeader;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Sends an image of the local replica to a follower, which ends the session once it has installed the image. */
+/** Sends what a follower lacks of the local replica. The follower ends the session once it has installed that. */
 final class CopySender {
     private static final int CHUNK_BLOCK_COUNT = 256;
     private static final int WINDOW_CHUNK_COUNT = 16;
     private static final int PROBE_TICKS = 4;
     private static final int FAILURE_RETRY_TICKS = 20;
 
+    /**
+     * @param byteCount an estimate of the blocks to send
+     * @param isIncremental the copy is cancelled unless the follower's data turns out to be reusable
+     * @param skipsDamage see {@link ReplicaExport#skipDamagedIndexes}
+     */
+    record Plan(long sessionId, long byteCount, boolean isIncremental, boolean skipsDamage) {}
+
     private final ReplicationContext context;
     private final Primary primary;
     private final NodeId followerNode;
-    private final CopyOffer offer;
-    private final boolean skipsDamage;
+    private final Plan plan;
     private final Queue<CopyChunk> unconfirmedChunks = new ArrayDeque<>();
     private PermitQueue.@Nullable Permit permit;
     private @Nullable ReplicaExport export;
+    private List<CopyBasis> bases = List.of();
     private int requestedChunkCount;
     private long sentChunkCount;
     private long round = 1;
     private boolean stopped;
     private boolean failed;
+    private boolean cancelled;
+    private boolean hasSentLastChunk;
     private long lastSendTick;
 
-    /** For {@code skipsDamage}, see {@link ReplicaExport#skipDamagedIndexes}. */
-    CopySender(ReplicationContext context, Primary primary, NodeId followerNode, CopyOffer offer, boolean skipsDamage) {
-        this.skipsDamage = skipsDamage;
+    CopySender(ReplicationContext context, Primary primary, NodeId followerNode, Plan plan) {
         this.context = context;
         this.primary = primary;
         this.followerNode = followerNode;
-        this.offer = offer;
-        send(offer);
+        this.plan = plan;
+        send(createOffer());
     }
 
     void recordProgress(CopyProgress progress) {
-        if (permit == null && primary.canStartExport()) {
-            permit = context.exportPermits().requestPermit(this::startExport);
+        if (permit == null && primary.canStartExport() && !primary.mayReachBasisSoon(progress.bases())) {
+            bases = progress.bases();
+            permit = context.exportPermits().requestPermit(this::getPriority, this::startExport);
         }
         boolean hasAdvanced =
                 unconfirmedChunks.removeIf(message -> message.chunk().sequenceNumber() < progress.writtenChunkCount());
@@ -66,10 +76,21 @@ final class CopySender {
         if (failed || context.getTickCount() - lastSendTick < PROBE_TICKS) {
             return;
         }
+        context.exportPermits().reviewPriorities();
         send(
                 unconfirmedChunks.isEmpty()
-                        ? offer
-                        : new CopyProbe(offer.groupId(), offer.term(), offer.sessionId(), sentChunkCount, round));
+                        ? createOffer()
+                        : new CopyProbe(
+                                primary.getGroupId(), primary.getTerm(), plan.sessionId(), sentChunkCount, round));
+    }
+
+    /** See {@link Plan#isIncremental}. */
+    boolean isCancelled() {
+        return cancelled;
+    }
+
+    boolean hasSentLastChunk() {
+        return hasSentLastChunk;
     }
 
     boolean hasFailed() {
@@ -97,9 +118,31 @@ final class CopySender {
         }
     }
 
+    private CopyPriority getPriority() {
+        return new CopyPriority(primary.getFollowers().countIntactMembers(), plan.byteCount());
+    }
+
+    private CopyOffer createOffer() {
+        return new CopyOffer(
+                primary.getGroupId(),
+                primary.getTerm(),
+                plan.sessionId(),
+                plan.byteCount(),
+                getPriority().replicaCount(),
+                primary.getCopy().getStore().getChanges().listTermEnds());
+    }
+
     private void startExport() {
-        export = primary.startExport();
-        if (skipsDamage) {
+        export = primary.startExport(
+                plan.isIncremental()
+                        ? bases.stream().filter(CopyBasis::coversAllAddresses).toList()
+                        : bases);
+        if (plan.isIncremental() && export.getHeader().basis() == null) {
+            cancelled = true;
+            close();
+            return;
+        }
+        if (plan.skipsDamage()) {
             export.skipDamagedIndexes();
         }
         fillWindow();
@@ -117,13 +160,14 @@ final class CopySender {
         requestedChunkCount--;
         if (!stopped) {
             var message = new CopyChunk(
-                    offer.groupId(),
-                    offer.term(),
-                    offer.sessionId(),
+                    primary.getGroupId(),
+                    primary.getTerm(),
+                    plan.sessionId(),
                     chunk.sequenceNumber() == 0 ? header : null,
                     chunk);
             unconfirmedChunks.add(message);
             sentChunkCount++;
+            hasSentLastChunk = chunk.last();
             send(message);
         }
     }

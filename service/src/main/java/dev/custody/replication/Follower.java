@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
@@ -11,6 +12,7 @@ import dev.custody.replication.ReplicationMessage.DiscardCopy;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.runtime.CoalescedTask;
+import dev.custody.storage.Changes;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaImport;
@@ -69,7 +71,8 @@ final class Follower implements Role {
             sessionId = message.sessionId();
             // An aborted import never resumes within its session, so delayed chunks cannot replace the copy.
             if (message instanceof CopyOffer offer) {
-                copyReceiver = new CopyReceiver(context, primaryNode, offer, this::installImport);
+                commitSharedEntries(offer);
+                copyReceiver = new CopyReceiver(context, primaryNode, offer, copy, commitIndex, this::installImport);
             } else if (message instanceof DiscardCopy request) {
                 discardCopyIfUseful(request.requiredBytes());
                 return;
@@ -84,8 +87,8 @@ final class Follower implements Role {
             copyReceiver.receiveChunk(chunk);
         } else if (message instanceof CopyProbe probe) {
             copyReceiver.receiveProbe(probe);
-        } else {
-            copyReceiver.receiveOffer();
+        } else if (message instanceof CopyOffer offer) {
+            copyReceiver.receiveOffer(offer);
         }
     }
 
@@ -106,6 +109,8 @@ final class Follower implements Role {
         }
         if (copyReceiver != null && copyReceiver.isAbandoned()) {
             abortImport();
+        } else if (copyReceiver != null) {
+            copyReceiver.reconcileState();
         }
         // Admission needs an acknowledgement at the current version, and an idle primary sends nothing to answer.
         boolean awaitsAdmission =
@@ -173,6 +178,18 @@ final class Follower implements Role {
         applyTask.scheduleRun();
     }
 
+    /** Applies the local entries that the primary has applied too. Later ones may be of a term that never committed them. */
+    private void commitSharedEntries(CopyOffer offer) {
+        for (long index = log.getLastIndex(); index > copy.getAppliedIndex(); index--) {
+            if (Changes.containsPosition(offer.termEnds(), new LogPosition(log.getTerm(index), index))) {
+                matchIndex = Math.max(matchIndex, index);
+                commitIndex = Math.max(commitIndex, index);
+                break;
+            }
+        }
+        acknowledgeAfterSync(matchIndex);
+    }
+
     private boolean holdsEntry(long index, long entryTerm) {
         return index <= matchIndex
                 || (index >= log.getFirstIndex() - 1 && index <= log.getLastIndex() && log.getTerm(index) == entryTerm);
@@ -207,7 +224,14 @@ final class Follower implements Role {
 
     private void rejectSession(long hintIndex, boolean diverged) {
         var rejection = new RejectSession(
-                replica.getGroupId(), term, sessionId, hintIndex, log.getTerm(hintIndex), diverged, copy.isDamaged());
+                replica.getGroupId(),
+                term,
+                sessionId,
+                hintIndex,
+                log.getTerm(hintIndex),
+                diverged,
+                copy.isDamaged(),
+                copy.getStore().getStaging().getStagedBytes());
         context.outbox().send(primaryNode, rejection);
     }
 

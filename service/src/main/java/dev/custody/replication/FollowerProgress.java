@@ -3,12 +3,12 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.replication.PayloadTracker.Delivery;
 import dev.custody.replication.ReplicationMessage.AppendAck;
-import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
 import dev.custody.replication.ReplicationMessage.DiscardCopy;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.storage.GroupLog;
+import dev.custody.storage.GroupStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,10 +27,12 @@ final class FollowerProgress {
 
     private final ReplicationContext context;
     private final Primary primary;
+    private final GroupStore store;
     private final GroupLog log;
     private final NodeId node;
     private final long startTick;
     private final PayloadTracker payloads;
+    private final CatchUpPacer pacer = new CatchUpPacer();
     private long sessionId;
     private @Nullable LogSender logSender;
     private @Nullable CopySender copySender;
@@ -41,7 +43,14 @@ final class FollowerProgress {
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
-    private boolean rejectedFirstEntry;
+    private boolean isReplicaUnusable;
+    private long hintIndex;
+    private long stagedBytes;
+
+    /** Changes replace the log only while each round halves it. After that the {@link #pacer} ensures the end. */
+    private long maxAvoidedLogBytes = Long.MAX_VALUE;
+
+    private long lastComparisonTick;
     private long nextDiscardTick = NOT_WAITING;
     private long waitStartTick;
 
@@ -49,7 +58,8 @@ final class FollowerProgress {
         this.context = context;
         this.primary = primary;
         this.node = node;
-        log = primary.getCopy().getLog();
+        store = primary.getCopy().getStore();
+        log = store.getLog();
         startTick = context.getTickCount();
         payloads = new PayloadTracker(context, node);
         startLogSession(log.getLastIndex());
@@ -85,7 +95,7 @@ final class FollowerProgress {
 
     /** Returns whether the follower waits for an image, and has applied no entry that the image would replace. */
     boolean isEmpty() {
-        return beyondLogRepair && rejectedFirstEntry;
+        return beyondLogRepair && hintIndex == 0;
     }
 
     /** A damaged follower is still better than none while the primary's own copy is damaged too. */
@@ -109,6 +119,10 @@ final class FollowerProgress {
     /** Commits wait for a joiner that is close, which could otherwise trail continuous writes forever. */
     boolean isNearlyCaughtUp() {
         return logSender != null && logSender.hasReachedEnd();
+    }
+
+    long computeMaxCommitIndex() {
+        return isNearlyCaughtUp() ? getMatchIndex() : pacer.computeMaxCommitIndex();
     }
 
     /** Returns whether the follower holds every committed entry, and keeps it for as long as this version stands. */
@@ -158,6 +172,7 @@ final class FollowerProgress {
     }
 
     void reconcileState() {
+        pacer.recordProgress(context.getTickCount(), isCatchingUp() ? getMatchIndex() : 0, primary.getCommitIndex());
         if (copySender == null
                 && !primary.isRequired(node)
                 && context.getAvailableBytes(node) < computeRequiredBytes(needsCopy())) {
@@ -169,7 +184,8 @@ final class FollowerProgress {
             releaseFinishedCopy();
         }
         if (copySender != null) {
-            if (copySender.isRetryDue()) {
+            isReplicaUnusable |= copySender.isCancelled();
+            if (copySender.isRetryDue() || copySender.isCancelled()) {
                 startLogSession(log.getLastIndex());
             } else {
                 copySender.probeIfIdle();
@@ -179,7 +195,7 @@ final class FollowerProgress {
             startCopy();
         } else if (logSender == null || logSender.isBehindRetainedLog()) {
             startLogSession(log.getLastIndex());
-        } else {
+        } else if (!tryReplaceLogWithChanges()) {
             logSender.probeIfIdle();
         }
     }
@@ -219,7 +235,10 @@ final class FollowerProgress {
             previousIndex--;
         }
         damaged = rejection.damaged();
-        rejectedFirstEntry = rejection.hintIndex() == 0;
+        hintIndex = rejection.hintIndex();
+        stagedBytes = rejection.stagedBytes();
+        isReplicaUnusable =
+                rejection.diverged() || (isReplicaUnusable && (copySender == null || !copySender.hasSentLastChunk()));
         beyondLogRepair = rejection.diverged() || previousIndex < log.getFirstIndex() - 1;
         if (beyondLogRepair) {
             close();
@@ -234,22 +253,59 @@ final class FollowerProgress {
         logSender = new LogSender(context, primary, node, payloads, sessionId, previousIndex);
     }
 
+    private boolean isCatchingUp() {
+        return getMatchIndex() > 0 && !isNearlyCaughtUp() && !primary.isRequired(node);
+    }
+
+    /** Starts a copy if the entries that the follower lacks overwrite each other. */
+    private boolean tryReplaceLogWithChanges() {
+        if (!isCatchingUp()
+                || !canSendChanges()
+                || primary.getCopy().isDamaged()
+                || lastComparisonTick == context.getTickCount()) {
+            return false;
+        }
+        lastComparisonTick = context.getTickCount();
+        long logBytes = store.estimateAvoidableLogBytes(getMatchIndex());
+        if (logBytes == 0 || logBytes > maxAvoidedLogBytes) {
+            return false;
+        }
+        maxAvoidedLogBytes = logBytes / 2;
+        startCopy();
+        return true;
+    }
+
     private void startCopy() {
-        close();
         sessionId = primary.createSessionId();
-        var offer = new CopyOffer(
-                primary.getGroupId(),
-                primary.getTerm(),
-                sessionId,
-                primary.getCopy().getStore().estimateCopyBytes());
         // An outdated copy, or an absent member, may hold the range that the primary cannot read.
         boolean skipsDamage = isEmpty() && primary.getFollowers().isEveryMemberDamaged();
-        copySender = new CopySender(context, primary, node, offer, skipsDamage);
+        var plan = new CopySender.Plan(sessionId, estimateCopyBytes(), canSendChanges(), skipsDamage);
+        close();
+        copySender = new CopySender(context, primary, node, plan);
+    }
+
+    /** This only sizes a copy. Its export checks the follower's log position. */
+    private boolean canSendChanges() {
+        return !damaged
+                && !isReplicaUnusable
+                && getHeldIndex() > 0
+                && store.getChanges().isTrackedSince(getHeldIndex());
+    }
+
+    private long getHeldIndex() {
+        return getMatchIndex() > 0 ? getMatchIndex() : hintIndex;
+    }
+
+    /** An interrupted copy either continues or is deleted, so its bytes are not needed twice. */
+    private long estimateCopyBytes() {
+        long byteCount = canSendChanges()
+                ? Math.min(store.estimateCopyBytes(), store.getChanges().estimateBytesSince(getHeldIndex()))
+                : store.estimateCopyBytes();
+        return Math.max(0, byteCount - stagedBytes);
     }
 
     private long computeRequiredBytes(boolean includesCopy) {
-        return primary.getFollowers().computeJoinMarginBytes()
-                + (includesCopy ? primary.getCopy().getStore().estimateCopyBytes() : 0);
+        return primary.getFollowers().computeJoinMarginBytes() + (includesCopy ? estimateCopyBytes() : 0);
     }
 
     /** Ends the session, so that commits no longer wait for the follower. */

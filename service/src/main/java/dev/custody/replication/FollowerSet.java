@@ -97,9 +97,7 @@ final class FollowerSet {
     long findReplicatedIndex() {
         long index = findRequiredMinimum(FollowerProgress::getMatchIndex);
         for (FollowerProgress follower : followers.values()) {
-            if (follower.isNearlyCaughtUp()) {
-                index = Math.min(index, follower.getMatchIndex());
-            }
+            index = Math.min(index, follower.computeMaxCommitIndex());
         }
         return index;
     }
@@ -254,10 +252,14 @@ final class FollowerSet {
     }
 
     private boolean hasEnoughIntactMembers() {
+        return countIntactMembers() >= Placements.MIN_COPY_COUNT;
+    }
+
+    int countIntactMembers() {
         Placement placement = replica.getPlacement();
         List<NodeId> intactFollowers = listFollowers(follower ->
                 placement.inSync().contains(follower.getNode()) && !follower.isDamaged() && !follower.needsCopy());
-        return intactFollowers.size() + (primary.getCopy().isDamaged() ? 0 : 1) >= Placements.MIN_COPY_COUNT;
+        return intactFollowers.size() + (primary.getCopy().isDamaged() ? 0 : 1);
     }
 
     private long findRequiredMinimum(ToLongFunction<FollowerProgress> counter) {

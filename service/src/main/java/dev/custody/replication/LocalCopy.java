@@ -24,7 +24,7 @@ final class LocalCopy {
     /**
      * Part of the on-disk format.
      *
-     * @param complete false from a wipe or the installation of a copy until the replica has caught up
+     * @param complete false from a wipe or the installation of a full copy until the replica has caught up
      * @param kept a placement has named this copy as kept, which a region recovery could forget
      */
     record DurableState(
@@ -129,6 +129,9 @@ final class LocalCopy {
             retainedIndex = index;
             getLog().retainFrom(index);
         }
+        if (retained) {
+            store.getChanges().pinAppliedIndex();
+        }
     }
 
     /** Reads a bounded run of entries, which is empty if they are damaged. */
@@ -169,8 +172,11 @@ final class LocalCopy {
 
     /** Replaces this copy, which is then unusable, and returns its successor. */
     LocalCopy installImport(ReplicaImport replicaImport) {
+        // Changes advance a copy as the same entries would, and mend none of its damage.
+        boolean isExtended = replicaImport.extendsReplica();
+        boolean isDamaged = replicaImport.hasUnreadableRanges() || (isExtended && state.damaged());
         GroupStore installed = replicaImport.install(
-                CODEC.encode(new DurableState(state.term(), false, replicaImport.hasUnreadableRanges(), false)));
+                CODEC.encode(new DurableState(state.term(), isExtended && state.complete(), isDamaged, false)));
         return new LocalCopy(groupId, installed, factory, damageListener);
     }
 

@@ -2,17 +2,22 @@ package dev.custody.replication;
 
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Limits how many activities run at once, and starts the others in order of arrival. */
+/** Limits how many activities run at once, and starts the others by priority, and then in order of arrival. */
 final class PermitQueue {
     /** A position in the queue or, once granted, a permit. */
     final class Permit {
+        private final Supplier<CopyPriority> priority;
         private final Runnable onGranted;
         private boolean granted;
 
-        private Permit(Runnable onGranted) {
+        private Permit(Supplier<CopyPriority> priority, Runnable onGranted) {
+            this.priority = priority;
             this.onGranted = onGranted;
         }
 
@@ -42,15 +47,31 @@ final class PermitQueue {
 
     /** {@code onGranted} never runs inside this call. */
     Permit requestPermit(Runnable onGranted) {
-        var permit = new Permit(onGranted);
+        return requestPermit(() -> CopyPriority.NONE, onGranted);
+    }
+
+    /** Call {@link #reviewPriorities} when the result of {@code priority} may have changed. */
+    Permit requestPermit(Supplier<CopyPriority> priority, Runnable onGranted) {
+        var permit = new Permit(priority, onGranted);
         waiting.add(permit);
         grantTask.scheduleRun();
         return permit;
     }
 
+    void reviewPriorities() {
+        grantTask.scheduleRun();
+    }
+
+    private @Nullable Permit findNextPermit() {
+        return waiting.stream()
+                .filter(permit -> availableCount + permit.priority.get().countExtraPermits() > 0)
+                .min(Comparator.comparing(permit -> permit.priority.get()))
+                .orElse(null);
+    }
+
     private void grantPermits() {
-        while (availableCount > 0 && !waiting.isEmpty()) {
-            Permit permit = waiting.removeFirst();
+        for (Permit permit = findNextPermit(); permit != null; permit = findNextPermit()) {
+            waiting.remove(permit);
             availableCount--;
             permit.granted = true;
             permit.onGranted.run();

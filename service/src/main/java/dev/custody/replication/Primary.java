@@ -5,6 +5,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.runtime.CoalescedTask;
+import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
@@ -232,8 +233,16 @@ final class Primary implements Role, ReplicatedLog {
         return !replica.getHoleVerifier().isPending() || !followers.mayHaveIndependentCopy();
     }
 
-    ReplicaExport startExport() {
-        ReplicaExport export = copy.getStore().startExport();
+    /** Returns whether the commit of this term's first entry, which needs no joiner, may make one of {@code bases} usable. */
+    boolean mayReachBasisSoon(List<CopyBasis> bases) {
+        return copy.getAppliedIndex() < termStartIndex
+                && followers.countIntactMembers() >= Placements.MIN_COPY_COUNT
+                && !copy.isDamaged()
+                && bases.stream().anyMatch(basis -> basis.position().index() > copy.getAppliedIndex());
+    }
+
+    ReplicaExport startExport(List<CopyBasis> bases) {
+        ReplicaExport export = copy.getStore().startExport(bases);
         export.setLostAddresses(replica.getRepairer().getLostBlocks()::containsAddress);
         return export;
     }

@@ -124,6 +124,10 @@ final class Replica {
         }
         raiseTerm(placement.term());
         updateLogRetention();
+        if (placement.inSync().contains(context.localNode())) {
+            // The log has made any interrupted copy unnecessary.
+            copy.getStore().getStaging().discardCopy();
+        }
         updatePrimaryRole();
         reconcileState();
     }

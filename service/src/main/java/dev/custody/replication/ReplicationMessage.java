@@ -6,6 +6,7 @@ import dev.custody.model.LogPosition;
 import dev.custody.model.Wire;
 import dev.custody.runtime.flow.Flow;
 import dev.custody.runtime.flow.TrafficClass;
+import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.HoleCheck;
 import dev.custody.storage.LogEntry;
@@ -323,6 +324,7 @@ public sealed interface ReplicationMessage extends Message {
      * Asks for a new session. No entry after {@code hintIndex}, whose term is {@code hintTerm}, can match.
      *
      * @param diverged the follower has applied entries that the primary lacks, after an accepted loss of data
+     * @param stagedBytes the block data that the follower has from an interrupted copy
      */
     @Wire(26)
     record RejectSession(
@@ -332,16 +334,26 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(4) long hintIndex,
             @Wire(5) long hintTerm,
             @Wire(6) boolean diverged,
-            @Wire(7) boolean damaged)
+            @Wire(7) boolean damaged,
+            @Wire(8) long stagedBytes)
             implements FollowerMessage {}
 
-    /** Opens a session that replaces the follower's copy. It is repeated until chunks flow. {@code byteCount} estimates the image. */
+    /**
+     * Opens a session that sends the blocks that the follower lacks. It is repeated until chunks flow.
+     *
+     * @param byteCount an estimate of those blocks
+     * @param replicaCount see {@link CopyPriority}
+     * @param termEnds the primary's last applied entry of each recent term
+     */
     @Wire(27)
     record CopyOffer(
             @Wire(1) UUID groupId,
             @Wire(2) long term,
             @Wire(3) long sessionId,
-            @Wire(4) long byteCount) implements PrimaryMessage {}
+            @Wire(4) long byteCount,
+            @Wire(5) int replicaCount,
+            @Wire(6) List<LogPosition> termEnds)
+            implements PrimaryMessage {}
 
     /** A session of one message: the follower discards its outdated copy if it then has {@code requiredBytes}. */
     @Wire(32)
@@ -381,13 +393,19 @@ public sealed interface ReplicationMessage extends Message {
         }
     }
 
-    /** {@code lossRound} is that of a {@link CopyProbe} that arrived without some of its chunks, or else 0. */
+    /**
+     * Accepts a {@link CopyOffer}, and confirms its chunks.
+     *
+     * @param lossRound that of a {@link CopyProbe} that arrived without some of its chunks, or else 0
+     * @param bases what the follower already holds; empty once chunks have arrived
+     */
     @Wire(29)
     record CopyProgress(
             @Wire(1) UUID groupId,
             @Wire(2) long term,
             @Wire(3) long sessionId,
             @Wire(4) long writtenChunkCount,
-            @Wire(5) long lossRound)
+            @Wire(5) long lossRound,
+            @Wire(6) List<CopyBasis> bases)
             implements FollowerMessage {}
 }

@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -25,9 +26,18 @@ public interface GroupStore {
     /** Sets how a checkpoint obtains the state machine's state at the applied index. */
     void setMachineStateSource(Supplier<byte[]> source);
 
-    /** Captures the replica at its applied index, for a copy. Not to be called while an entry is being applied. */
-    ReplicaExport startExport();
+    /**
+     * Captures the replica at its applied index, for a copy. It omits what the first usable one of {@code bases} holds. Not to
+     * be called while an entry is being applied.
+     */
+    ReplicaExport startExport(List<CopyBasis> bases);
 
+    CopyStaging getStaging();
+
+    Changes getChanges();
+
+    /** Returns the size of the applied entries after {@code index} if it is far above that of their changes, and otherwise 0. */
+    long estimateAvoidableLogBytes(long index);
     /** Returns an upper bound on the block data in a copy, without any I/O. */
     long estimateCopyBytes();
 

@@ -13,6 +13,7 @@ import java.util.List;
  * @param hasLostBlocks whether some blocks are known to fail their checksums
  * @param last whether this chunk completes the copy; every export has such a chunk
  * @param unreadableRanges in address order, the ranges for which damage hides the layer's writes
+ * @param completedAddress unless 0, the copy has all layers' blocks below this address with this chunk, and none above
  */
 public record ReplicaChunk(
         @Wire(1) long sequenceNumber,
@@ -21,4 +22,5 @@ public record ReplicaChunk(
         @Wire(4) BlockBatch blocks,
         @Wire(5) boolean hasLostBlocks,
         @Wire(6) boolean last,
-        @Wire(7) List<DamagedBlocks> unreadableRanges) {}
+        @Wire(7) List<DamagedBlocks> unreadableRanges,
+        @Wire(8) long completedAddress) {}

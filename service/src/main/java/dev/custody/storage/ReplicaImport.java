@@ -16,9 +16,12 @@ public interface ReplicaImport {
      */
     GroupStore install(byte[] replicaState);
 
+    /** Returns whether the copy has only changes. The replica must then apply no entry until the import ends. */
+    boolean extendsReplica();
+
     /** Returns whether a chunk had {@link ReplicaChunk#unreadableRanges}. Reads of them fail in the copy too. */
     boolean hasUnreadableRanges();
 
-    /** Discards the copy and drops pending callbacks. It does nothing after {@link #install} or a previous call. */
+    /** Discards the chunks after the last saved position, and drops pending callbacks. It does nothing after {@link #install} or a previous call. */
     void abort();
 }

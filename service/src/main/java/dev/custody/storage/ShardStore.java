@@ -48,9 +48,6 @@ public interface ShardStore {
     /** Removes the group's replica, if any, whose {@link GroupStore} is then unusable. Durable through {@link #sync}. */
     void deleteGroup(UUID groupId);
 
-    /** Starts receiving a copy. The group's present replica is unaffected until {@link ReplicaImport#install}. */
-    ReplicaImport startImport(UUID groupId, ReplicaHeader header);
-
     /** Sets who is told, in a task of its own, about damage that a read, background work or the scrub finds. */
     void setDamageListener(BiConsumer<UUID, CorruptDataException> listener);
 

@@ -43,6 +43,8 @@ public record StorageOptions(
             32 << 10, 96 << 10, Duration.ofSeconds(2), 4, 32 << 10, 4 << 20, 1 << 20, Duration.ofMinutes(10), 64 << 20);
 
     private static final int PADDING_BYTES = 128 << 10;
+    private static final int MIN_COPY_STRIPE_BYTES = 32 << 10;
+    private static final int CHECKPOINT_TO_STRIPE_RATIO = 16;
 
     /** Keeps what all shards copy out of their logs at once within half of the reserve. */
     private static final int RESERVE_TO_CHECKPOINT_RATIO = 32;
@@ -91,6 +93,11 @@ public record StorageOptions(
     /** Returns the zeroes written ahead of small batches in the log; none if segments are too short to gain. */
     public int computePaddingBytes() {
         return segmentBytes >= 4 * PADDING_BYTES ? PADDING_BYTES : 0;
+    }
+
+    /** Returns the most block data of one layer between two addresses at which a copy can resume. */
+    public long computeCopyStripeBytes() {
+        return Math.max(MIN_COPY_STRIPE_BYTES, checkpointBytes / CHECKPOINT_TO_STRIPE_RATIO);
     }
 
     public long computeReservedBytes(long capacityBytes) {

@@ -53,7 +53,7 @@ class RepairTest extends GroupFixture {
     }
 
     @Test
-    void slowRebuildNeedsOneCopyEvenIfWritesExceedTheRetentionLimit() {
+    void slowRebuildNeedsOneFullCopyEvenIfWritesExceedTheRetentionLimit() {
         region.commitWrites(groupId, 100);
         region.getNode("n3").replaceVolume(new InMemoryVolume());
         startNodes("n3");
@@ -65,6 +65,8 @@ class RepairTest extends GroupFixture {
         assertEquals(
                 1,
                 recorder.listMessages(CopyChunk.class).stream()
+                        .filter(message ->
+                                message.header() != null && message.header().basis() == null)
                         .map(CopyChunk::sessionId)
                         .distinct()
                         .count());

@@ -3,8 +3,6 @@ package dev.custody.replication;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.ImportSpace;
-import dev.custody.storage.ReplicaHeader;
-import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.StateBudget;
 import java.util.HashMap;
@@ -117,11 +115,6 @@ final class SyncTrackingStore implements ShardStore {
     @Override
     public void deleteGroup(UUID groupId) {
         delegate.deleteGroup(groupId);
-    }
-
-    @Override
-    public ReplicaImport startImport(UUID groupId, ReplicaHeader header) {
-        return delegate.startImport(groupId, header);
     }
 
     @Override

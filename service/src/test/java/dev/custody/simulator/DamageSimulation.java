@@ -134,7 +134,7 @@ final class DamageSimulation implements SeededRun {
     }
 
     private static List<Long> listLayerIds(SimulatedNode node) {
-        ReplicaExport export = getStore(node).startExport();
+        ReplicaExport export = getStore(node).startExport(List.of());
         export.close();
         return export.getHeader().layers().stream().map(LayerLink::layerId).toList();
     }

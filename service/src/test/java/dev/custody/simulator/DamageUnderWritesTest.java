@@ -46,10 +46,12 @@ class DamageUnderWritesTest {
     @Test
     void repairsBlockThatSlowExportFinds() {
         flipLastBlock(List.of(primary));
-        ReplicaExport export = getStore(primary).startExport();
+        ReplicaExport export = getStore(primary).startExport(List.of());
         replaceAllLayers(export);
 
-        export.requestChunk(DAMAGED_ADDRESS + 1, _ -> {}, _ -> {});
+        for (int count = 0; count <= DAMAGED_ADDRESS; count++) {
+            export.requestChunk(DAMAGED_ADDRESS + 1, _ -> {}, _ -> {});
+        }
         pair.scheduler.runFor(Duration.ofSeconds(2));
 
         assertThat(isLastBlockIntact(primary)).isTrue();
@@ -123,7 +125,7 @@ class DamageUnderWritesTest {
             pair.scheduler.runFor(Duration.ofSeconds(2));
             List<Runnable> callbacks = List.copyOf(heldCallbacks);
             heldCallbacks.clear();
-            ReplicaExport image = getStore(primary).startExport();
+            ReplicaExport image = getStore(primary).startExport(List.of());
             image.close();
             replaceAllLayers(image);
             callbacks.forEach(process.loop()::execute);
@@ -146,7 +148,7 @@ class DamageUnderWritesTest {
     }
 
     private static boolean isLastBlockIntact(SimulatedNode node) {
-        ReplicaExport export = getStore(node).startExport();
+        ReplicaExport export = getStore(node).startExport(List.of());
         export.close();
         long headLayerId = export.getHeader().layers().getLast().layerId();
         try {

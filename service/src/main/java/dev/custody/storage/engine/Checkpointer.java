@@ -74,6 +74,11 @@ final class Checkpointer {
         maintenance.getReclaimer().startRoundIfLogIsLong();
     }
 
+    /** Starts a checkpoint, unless one is running or none fits. */
+    void requestCheckpoint() {
+        startCheckpoint(space.canFitCheckpoint(countLogBytes()));
+    }
+
     /** Keeps a removed group's files until a manifest without it is durable. */
     void retireGroup(DiskGroupStore group, FileRegistry.Hold hold) {
         dirtyGroups.remove(group);
@@ -101,6 +106,7 @@ final class Checkpointer {
             groups.stream()
                     .filter(group -> group.getLog().hasArchivedAppliedEntries())
                     .forEach(this::markDirty);
+            groups.forEach(group -> group.getStaging().discardCopy());
         }
         long nowMillis = context.loop().getMonotonicMillis();
         boolean isIdle = writeAheadLog.getEndOffset() == previousTickOffset;
@@ -189,8 +195,9 @@ final class Checkpointer {
     private List<GroupCheckpoint.Result> writeCheckpoint(Capture capture) {
         OutputFiles output = new OutputFiles(context);
         AppendFile indexFile = new AppendFile(output, FileKind.INDEX);
+        AppendFile changeFile = new AppendFile(output, FileKind.CHANGES);
         List<GroupCheckpoint.Result> results = capture.changedGroups().stream()
-                .map(group -> group.writeFiles(context, output, indexFile, capture.firstSegmentNumber()))
+                .map(group -> group.writeFiles(context, output, indexFile, changeFile, capture.firstSegmentNumber()))
                 .toList();
         OutputFiles.syncAll(context.volume(), List.of(output));
         List<byte[]> images = new ArrayList<>(capture.unchangedImages());

@@ -292,6 +292,14 @@ final class DiskGroupLog implements GroupLog {
                 .sum();
     }
 
+    boolean retainsAppliedEntries() {
+        return retainedIndex != NO_RETENTION;
+    }
+
+    long estimateAppliedBytesSince(long index) {
+        return locations.estimateBytes(index, group.getAppliedIndex());
+    }
+
     boolean hasArchivedAppliedEntries() {
         return getFirstIndex() < locations.getFirstTailIndex()
                 && requireNonNull(locations.findArchive(getFirstIndex())).lastIndex() <= group.getAppliedIndex();

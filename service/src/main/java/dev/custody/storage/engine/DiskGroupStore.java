@@ -3,7 +3,9 @@ package dev.custody.storage.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.LogPosition;
 import dev.custody.storage.BlockRepair;
+import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
@@ -42,6 +44,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private final DiskGroupLog log;
     private final DiskLayers layers;
     private final RunTrimmer trimmer;
+    private final ChangeTracker changes;
+    private final DiskCopyStaging staging;
     private final DiskHoleCheck holeCheck;
 
     /** Contains the files of the durable image, and those of the live state other than the newest log segments. */
@@ -53,7 +57,12 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private LongSupplier stagingLayerSource = () -> Layers.EMPTY;
     private @Nullable EncodedState preparedState;
     private long appliedIndex;
+    private long durableAppliedIndex;
     private byte[] encodedImage;
+
+    /** Whether the replica that this one extends may still fold into the base, or return after a crash. */
+    private boolean isBaseShared;
+
     private boolean isRecountRequested;
     private boolean isRecounting;
 
@@ -77,6 +86,10 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         log = new DiskGroupLog(context, this, shard, image.log());
         layers = new DiskLayers(context, this, tree, log);
         trimmer = new RunTrimmer(context);
+        changes = new ChangeTracker(this, image.changeHistory());
+        staging = new DiskCopyStaging(context, shard, this, image.stagedCopy());
+        durableAppliedIndex = appliedIndex;
+        isBaseShared = hasOtherBaseHolder();
         holeCheck = new DiskHoleCheck(context.reads(), this, !image.holesVerified() && appliedIndex > 0);
     }
 
@@ -117,12 +130,54 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     }
 
     @Override
-    public ReplicaExport startExport() {
+    public ReplicaExport startExport(List<CopyBasis> bases) {
         checkNotRetired();
-        var header = new ReplicaHeader(appliedIndex, log.getTerm(appliedIndex), tree.listLinks());
-        DiskReplicaExport export = new DiskReplicaExport(context, this, header, machineStateSource.get());
+        changes.pinAppliedIndex();
+        DiskReplicaExport export = new DiskReplicaExport(context, this, createHeader(bases), machineStateSource.get());
         exports.add(export);
         return export;
+    }
+
+    private ReplicaHeader createHeader(List<CopyBasis> bases) {
+        long appliedTerm = log.getTerm(appliedIndex);
+        for (CopyBasis basis : bases) {
+            List<CopyBasis.LayerOrigin> origins = changes.findOrigins(basis);
+            if (origins != null) {
+                return new ReplicaHeader(appliedIndex, appliedTerm, tree.listLinks(), basis, origins);
+            }
+        }
+        return new ReplicaHeader(appliedIndex, appliedTerm, tree.listLinks(), null, List.of());
+    }
+
+    @Override
+    public DiskCopyStaging getStaging() {
+        return staging;
+    }
+
+    @Override
+    public ChangeTracker getChanges() {
+        return changes;
+    }
+
+    @Override
+    public long estimateAvoidableLogBytes(long index) {
+        long logBytes = log.estimateAppliedBytesSince(index);
+        // A copy also costs its receiver a checkpoint.
+        return changes.isTrackedSince(index)
+                        && logBytes
+                                > 2 * changes.estimateBytesSince(index)
+                                        + context.options().checkpointBytes()
+                ? logBytes
+                : 0;
+    }
+
+    LogPosition getAppliedPosition() {
+        return new LogPosition(log.getTerm(appliedIndex), appliedIndex);
+    }
+
+    /** Returns whether a restart would find the same applied index. The tree then has no memtable. */
+    boolean isAppliedIndexDurable() {
+        return durableAppliedIndex == appliedIndex;
     }
 
     @Override
@@ -179,7 +234,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     }
 
     List<String> listFiles() {
-        return Stream.concat(tree.listFiles().stream(), log.listFiles().stream())
+        return Stream.of(tree.listFiles(), log.listFiles(), changes.listFiles(), staging.listFiles())
+                .flatMap(List::stream)
                 .toList();
     }
 
@@ -197,6 +253,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     /** Makes this replica unusable, because it has been deleted or replaced. */
     void retire() {
         retired = true;
+        staging.abortImport();
         shard.checkpointer().retireGroup(this, hold);
     }
 
@@ -243,7 +300,12 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     /** An export reads the base as it was, so the root is compacted instead of folded while one is open. */
     @Override
     public boolean allowsFolds() {
-        return exports.isEmpty() && !isRecounting;
+        isBaseShared = isBaseShared && hasOtherBaseHolder();
+        return exports.isEmpty() && !isRecounting && !isBaseShared;
+    }
+
+    private boolean hasOtherBaseHolder() {
+        return !tree.getBase().listFiles().stream().allMatch(context.files()::hasSingleHolder);
     }
 
     void requestRecount() {
@@ -295,6 +357,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
                 ? preparedState.bytes()
                 : machineStateSource.get();
         preparedState = null;
+        ChangeHistory history =
+                changes.captureHistory(!isVolumeFull && (log.retainsAppliedEntries() || !exports.isEmpty()));
         return new GroupCheckpoint(
                 this,
                 appliedIndex,
@@ -302,7 +366,9 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
                 tree.getBase(),
                 tree.freezeLayers(),
                 log.captureLog(exportedIndex, isVolumeFull),
-                !holeCheck.isPending());
+                !holeCheck.isPending(),
+                history,
+                staging.getStagedCopy());
     }
 
     void completeCheckpoint(GroupCheckpoint.Result result) {
@@ -315,6 +381,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
             }
         }
         log.completeCheckpoint(result.capture().log(), image.log());
+        changes.completeCheckpoint(image.changeHistory());
+        durableAppliedIndex = image.appliedIndex();
         encodedImage = result.encodedImage();
         planner.setDurableLayers(image.layers());
         Set<String> neededFiles = new LinkedHashSet<>(result.fileNames());

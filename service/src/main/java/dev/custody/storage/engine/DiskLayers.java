@@ -65,6 +65,7 @@ final class DiskLayers implements Layers {
     public void createLayer(long layerId, long parentLayerId) {
         group.markDirty();
         tree.createLayer(layerId, parentLayerId);
+        group.getChanges().recordLayer(layerId, parentLayerId);
         group.getHoleCheck().recordLayer(layerId, parentLayerId);
     }
 

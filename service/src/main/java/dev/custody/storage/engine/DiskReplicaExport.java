@@ -1,38 +1,28 @@
 package dev.custody.storage.engine;
 
-import static dev.custody.model.Blocks.END_ADDRESS;
-
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.ReadPipeline;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaExport;
 import dev.custody.storage.ReplicaHeader;
-import dev.custody.storage.ReplicaHeader.LayerLink;
 import dev.custody.storage.file.FileRegistry;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.BlockReader;
-import dev.custody.storage.layer.BlockSource;
-import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.MergeScan;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Streams the merged content of each layer, the root with its base, from sources frozen at one applied index. */
+/** Streams the merged writes of each layer that the receiver lacks, from sources frozen at one applied index. */
 final class DiskReplicaExport implements ReplicaExport {
     /** A chunk may hold this many times more extents than data blocks, since a zero extent takes only 16 bytes. */
     private static final int EXTENTS_PER_BLOCK = 4;
 
     private static final int MAX_MACHINE_STATE_PART_BYTES = 1 << 20;
-
-    private record LayerChanges(long layerId, List<BlockSource> sources) {}
 
     private record ChunkRead(ReplicaChunk chunk, List<Mapping.Data> damagedBlocks) {}
 
@@ -46,8 +36,7 @@ final class DiskReplicaExport implements ReplicaExport {
     private boolean skipsDamage;
 
     // Only the read that is scanning uses the fields below.
-    private final Queue<LayerChanges> remainingLayers = new ArrayDeque<>();
-    private @Nullable MergeScan scan;
+    private final ExportScan scan;
     private long sequenceNumber;
     private int machineStateOffset;
 
@@ -56,13 +45,9 @@ final class DiskReplicaExport implements ReplicaExport {
         this.group = group;
         this.header = header;
         this.machineState = machineState;
-        LayerTree tree = group.getTree();
-        hold = context.files().holdFiles(tree.listFiles());
-        for (LayerTree.FrozenLayer layer : tree.freezeLayers()) {
-            LayerLink link = layer.image().link();
-            remainingLayers.add(
-                    new LayerChanges(link.layerId(), tree.listSources(link.parentLayerId(), link.layerId())));
-        }
+        hold = context.files().holdFiles(group.getTree().listFiles());
+        hold.addFiles(group.getChanges().listFiles());
+        scan = new ExportScan(group, header);
     }
 
     @Override
@@ -87,7 +72,7 @@ final class DiskReplicaExport implements ReplicaExport {
             Consumer<CorruptDataException> fail = damage -> slot.deliver(true, () -> {
                 // The scan has passed the damaged blocks, so continuing would give a copy without them.
                 close();
-                group.reportDamage(damage);
+                reportDamage(damage);
                 onDamage.accept(damage);
             });
             Supplier<ChunkRead> read = () -> readChunk(maxBlockCount, slot);
@@ -102,19 +87,24 @@ final class DiskReplicaExport implements ReplicaExport {
         group.removeExport(this);
     }
 
+    /** A damaged index may be one of the tracked changes, which hold no block. A full copy then succeeds, or reports it. */
+    private void reportDamage(CorruptDataException damage) {
+        if (header.basis() != null
+                && damage.getDamagedBlocks() == null
+                && !group.getChanges().listFiles().isEmpty()) {
+            group.getChanges().restartAt(group.getAppliedIndex());
+        } else {
+            group.reportDamage(damage);
+        }
+    }
+
     private ChunkRead readChunk(int maxBlockCount, ReadPipeline.Slot slot) {
-        LayerChanges layer = remainingLayers.element();
-        if (scan == null) {
-            scan = new MergeScan(skipsDamage ? context.withSkippedDamage() : context, layer.sources(), 0, END_ADDRESS);
-        }
-        MergeScan.Step step = scan.advance(EXTENTS_PER_BLOCK * maxBlockCount, maxBlockCount);
+        ExportScan.LayerStep layer = scan.advance(
+                skipsDamage ? context.withSkippedDamage() : context, EXTENTS_PER_BLOCK * maxBlockCount, maxBlockCount);
+        MergeScan.Step step = layer.step();
         byte[] statePart = takeMachineStatePart();
-        if (scan.isFinished() && machineStateOffset == machineState.length) {
-            remainingLayers.remove();
-            scan = null;
-        }
         long chunkNumber = sequenceNumber++;
-        boolean isLast = remainingLayers.isEmpty();
+        boolean isLast = scan.isFinished() && machineStateOffset == machineState.length;
         if (!isLast) {
             context.loop().execute(slot::finishScan);
         }
@@ -137,7 +127,8 @@ final class DiskReplicaExport implements ReplicaExport {
                         result.blocks(),
                         hasLostBlocks,
                         isLast,
-                        unreadableRanges),
+                        unreadableRanges,
+                        layer.completedAddress()),
                 skipsDamage ? List.of() : result.damagedBlocks());
     }
 

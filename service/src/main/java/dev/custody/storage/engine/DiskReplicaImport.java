@@ -1,6 +1,13 @@
 package dev.custody.storage.engine;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
+
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
+import dev.custody.model.LogPosition;
+import dev.custody.storage.CopyBasis;
+import dev.custody.storage.CopyBasis.HeldRange;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
@@ -11,12 +18,12 @@ import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.compaction.RewritePlanner;
 import dev.custody.storage.file.AppendFile;
 import dev.custody.storage.file.FileKind;
+import dev.custody.storage.file.FileRegistry;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.Base;
 import dev.custody.storage.layer.BaseWriter;
 import dev.custody.storage.layer.LayerImage;
-import dev.custody.storage.layer.Run;
 import dev.custody.storage.layer.RunWriter;
 import dev.custody.storage.log.LogImage;
 import java.io.ByteArrayOutputStream;
@@ -29,12 +36,19 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Writes a copy to new files, which are orphans until one log record makes them the group's replica. */
+/**
+ * Writes a copy beside the replica, and records its progress as a {@link StagedCopy}. One log record then replaces the replica
+ * with the copy, or with both together if the copy has only the changes.
+ */
 final class DiskReplicaImport implements ReplicaImport {
     /** Syncing as the copy arrives keeps a sync of the log from waiting behind all of it. */
     private static final long SYNC_INTERVAL_BYTES = 8 << 20;
+
+    /** Each saved position ends a run in every layer, so their interval grows with the copy, by this fraction of it. */
+    private static final int POSITION_INTERVAL_DIVISOR = 64;
 
     private enum State {
         RECEIVING,
@@ -43,37 +57,62 @@ final class DiskReplicaImport implements ReplicaImport {
         CLOSED
     }
 
-    private record PendingChunk(ReplicaChunk chunk, Runnable callback) {}
+    private record PendingChunk(ReplicaChunk chunk, long stagedBytes, boolean endsRuns, Runnable callback) {}
 
     private final StorageContext context;
     private final UUID groupId;
     private final ReplicaHeader header;
-    private final Function<GroupImage, GroupStore> installer;
+    private final DiskGroupStore group;
+    private final FileRegistry.Hold hold;
+
+    /** See {@link StagedCopy#replicaIndex}. */
+    private final long replicaIndex;
+
+    /** From this address on, no earlier block hides one in the base. */
+    private final long heldEndAddress;
+
     private final Queue<PendingChunk> pendingChunks = new ArrayDeque<>();
     private State state = State.RECEIVING;
     private final ByteArrayOutputStream machineState = new ByteArrayOutputStream();
     private long nextSequenceNumber;
     private long unsyncedBytes;
+    private long stagedBytes;
+    private long bytesSincePosition;
     private boolean isWriting;
     private boolean isSyncing;
     private boolean hasUnreadableRanges;
 
     // One background job at a time uses the fields below; the event loop does so only between jobs.
     private final OutputFiles output;
-    private final BaseWriter baseWriter;
+    private Base base;
+    private BaseWriter baseWriter;
+    private List<LayerImage> layers;
     private final Map<Long, RunWriter> runWriters = new TreeMap<>();
     private final Map<Long, RunWriter> unreadableRunWriters = new TreeMap<>();
-    private final Map<Long, List<Run>> runs = new TreeMap<>();
-
-    DiskReplicaImport(
-            StorageContext context, UUID groupId, ReplicaHeader header, Function<GroupImage, GroupStore> installer) {
+    /** {@code start} has the header's basis, and is null without one. */
+    DiskReplicaImport(StorageContext context, DiskGroupStore group, ReplicaHeader header, @Nullable StagedCopy start) {
         checkTree(header.layers());
         this.context = context;
-        this.groupId = groupId;
+        this.group = group;
         this.header = header;
-        this.installer = installer;
+        groupId = group.getGroupId();
+        if (start == null) {
+            replicaIndex = 0;
+            heldEndAddress = 0;
+            base = Base.EMPTY;
+            layers = header.layers().stream()
+                    .map(link -> new LayerImage(link, List.of()))
+                    .toList();
+        } else {
+            replicaIndex = start.replicaIndex();
+            heldEndAddress = start.basis().getEndAddress();
+            stagedBytes = start.basis().stagedBytes();
+            base = start.base();
+            layers = StagedCopy.projectLayers(start.layers(), header.layers(), header.origins());
+        }
+        hold = context.files().holdFiles(start == null ? List.of() : start.listFiles());
         output = new OutputFiles(context);
-        baseWriter = new BaseWriter(context, output, Base.EMPTY, true);
+        baseWriter = new BaseWriter(context, output, base, true);
     }
 
     @Override
@@ -92,7 +131,19 @@ final class DiskReplicaImport implements ReplicaImport {
         hasUnreadableRanges |= !chunk.unreadableRanges().isEmpty();
         state = chunk.last() ? State.RECEIVED : State.RECEIVING;
         machineState.writeBytes(chunk.machineStatePart());
-        pendingChunks.add(new PendingChunk(chunk, callback));
+        long dataBytes = (long) chunk.blocks().getDataBlockCount() * BLOCK_BYTES;
+        stagedBytes += dataBytes;
+        bytesSincePosition += dataBytes;
+        // A later copy may come from a replica that can read those ranges.
+        boolean savesPosition = chunk.completedAddress() > 0
+                && !hasUnreadableRanges
+                && bytesSincePosition
+                        >= Math.max(
+                                context.options().computeCopyStripeBytes(), stagedBytes / POSITION_INTERVAL_DIVISOR);
+        if (savesPosition) {
+            bytesSincePosition = 0;
+        }
+        pendingChunks.add(new PendingChunk(chunk, stagedBytes, savesPosition || chunk.last(), callback));
         startNextJobs();
     }
 
@@ -101,13 +152,16 @@ final class DiskReplicaImport implements ReplicaImport {
         if (state != State.SYNCED) {
             throw new IllegalStateException("groupId=%s: cannot install a copy in state=%s".formatted(groupId, state));
         }
+        GroupImage image = createImage(replicaState);
         state = State.CLOSED;
-        List<LayerImage> layers = header.layers().stream()
-                .map(link -> new LayerImage(link, runs.getOrDefault(link.layerId(), List.of())))
-                .toList();
-        var log = LogImage.createEmpty(header.appliedIndex(), header.appliedTerm(), replicaState);
-        return installer.apply(new GroupImage(
-                groupId, header.appliedIndex(), machineState.toByteArray(), baseWriter.finishBase(), layers, log));
+        GroupStore installed = group.getStaging().installImage(image);
+        hold.releaseAll();
+        return installed;
+    }
+
+    @Override
+    public boolean extendsReplica() {
+        return replicaIndex > 0;
     }
 
     @Override
@@ -121,6 +175,36 @@ final class DiskReplicaImport implements ReplicaImport {
             state = State.CLOSED;
             startNextJobs();
         }
+    }
+
+    /** Returns whether no job of this import runs, or ever will. */
+    boolean hasEnded() {
+        return state == State.CLOSED && !isWriting && !isSyncing;
+    }
+
+    private GroupImage createImage(byte[] replicaState) {
+        var log = LogImage.createEmpty(header.appliedIndex(), header.appliedTerm(), replicaState);
+        return new GroupImage(
+                groupId,
+                header.appliedIndex(),
+                machineState.toByteArray(),
+                extendsReplica() ? group.getTree().getBase() : base,
+                extendsReplica() ? extendReplicaLayers() : layers,
+                log);
+    }
+
+    /** The replica's runs are taken only now, because its rewrites have continued. */
+    private List<LayerImage> extendReplicaLayers() {
+        if (group.getAppliedIndex() != replicaIndex) {
+            throw new IllegalStateException("groupId=%s: appliedIndex=%d, but the copy extends replicaIndex=%d"
+                    .formatted(groupId, group.getAppliedIndex(), replicaIndex));
+        }
+        List<LayerImage> replicaLayers =
+                StagedCopy.projectLayers(group.getTree().listImages(), header.layers(), header.listFirstOrigins());
+        return IntStream.range(0, layers.size())
+                .mapToObj(index ->
+                        replicaLayers.get(index).withNewerRuns(layers.get(index).runs()))
+                .toList();
     }
 
     private static void checkTree(List<LayerLink> links) {
@@ -145,6 +229,7 @@ final class DiskReplicaImport implements ReplicaImport {
         if (state == State.CLOSED) {
             if (!isSyncing) {
                 context.files().discardFiles(output.getCreatedNames());
+                hold.releaseAll();
             }
             return;
         }
@@ -152,9 +237,9 @@ final class DiskReplicaImport implements ReplicaImport {
             startSync();
         }
         PendingChunk next = pendingChunks.peek();
-        if (next != null && !(isSyncing && (next.chunk().last() || unsyncedBytes >= SYNC_INTERVAL_BYTES))) {
+        if (next != null && !(isSyncing && (next.endsRuns() || unsyncedBytes >= SYNC_INTERVAL_BYTES))) {
             isWriting = true;
-            context.loop().runInBackground(() -> writeFiles(next.chunk()), this::completeWrite);
+            context.loop().runInBackground(() -> writeFiles(next), this::completeWrite);
         }
     }
 
@@ -175,9 +260,15 @@ final class DiskReplicaImport implements ReplicaImport {
     }
 
     /** Scattered blocks of the root go to a run, which is folded when the disk has time. */
-    private ReplicaChunk writeFiles(ReplicaChunk chunk) {
+    private ReplicaChunk writeFiles(PendingChunk pending) {
+        ReplicaChunk chunk = pending.chunk();
         BlockBatch blocks = chunk.blocks();
+        if (chunk.sequenceNumber() == 0 && heldEndAddress < END_ADDRESS) {
+            eraseUnsavedBlocks();
+        }
         if (chunk.layerId() == header.layers().getFirst().layerId()
+                && blocks.getExtentCount() > 0
+                && blocks.getExtent(0).startAddress() >= heldEndAddress
                 && RewritePlanner.isDense(blocks.getExtentCount(), blocks.getDataBlockCount())) {
             baseWriter.writeBlocks(blocks);
         } else {
@@ -187,29 +278,63 @@ final class DiskReplicaImport implements ReplicaImport {
             openRunWriter(unreadableRunWriters, chunk.layerId())
                     .writeUnreadableRange(range.startAddress(), range.endAddress());
         }
-        if (chunk.last()) {
-            runWriters.forEach(this::finishRun);
-            unreadableRunWriters.forEach(this::finishRun);
+        if (pending.endsRuns()) {
+            finishRuns(runWriters);
+            finishRuns(unreadableRunWriters);
+            base = baseWriter.finishBase();
+            baseWriter = new BaseWriter(context, output, base, true);
             OutputFiles.syncAll(context.volume(), List.of(output));
         }
         return chunk;
+    }
+
+    /** An interrupted import has written blocks beyond its position, which {@link #base} does not count. */
+    private void eraseUnsavedBlocks() {
+        new BaseWriter(context, output, base, false)
+                .writeBlocks(BlockBatch.create(List.of(new Extent(heldEndAddress, END_ADDRESS, true)), new byte[0]));
     }
 
     private RunWriter openRunWriter(Map<Long, RunWriter> writers, long layerId) {
         return writers.computeIfAbsent(layerId, _ -> new RunWriter(new AppendFile(output, FileKind.RUN)));
     }
 
-    private void finishRun(long layerId, RunWriter writer) {
-        runs.computeIfAbsent(layerId, _ -> new ArrayList<>()).addAll(writer.finishPackedRun());
+    private void finishRuns(Map<Long, RunWriter> writers) {
+        layers = layers.stream()
+                .map(layer -> {
+                    RunWriter writer = writers.get(layer.link().layerId());
+                    return writer == null ? layer : layer.withNewerRuns(writer.finishPackedRun());
+                })
+                .toList();
+        writers.clear();
+    }
+
+    private void savePosition(PendingChunk written) {
+        long address = written.chunk().completedAddress();
+        List<HeldRange> ranges = new ArrayList<>(List.of(new HeldRange(address, header.appliedIndex())));
+        if (header.basis() != null) {
+            header.basis().ranges().stream()
+                    .filter(range -> range.endAddress() > address)
+                    .forEach(ranges::add);
+        }
+        var position = new LogPosition(header.appliedTerm(), header.appliedIndex());
+        var copy = new StagedCopy(
+                new CopyBasis(position, header.listFirstOrigins(), ranges, written.stagedBytes()),
+                replicaIndex,
+                base,
+                layers);
+        hold.addFiles(copy.listFiles());
+        group.getStaging().saveCopy(copy);
     }
 
     private void completeWrite(ReplicaChunk chunk) {
         isWriting = false;
-        unsyncedBytes += chunk.blocks().getBytes().length;
         PendingChunk written = pendingChunks.remove();
+        unsyncedBytes = written.endsRuns() ? 0 : unsyncedBytes + chunk.blocks().getBytes().length;
         boolean isAborted = state == State.CLOSED;
         if (chunk.last() && !isAborted) {
             state = State.SYNCED;
+        } else if (written.endsRuns() && !isAborted) {
+            savePosition(written);
         }
         startNextJobs();
         if (!isAborted) {

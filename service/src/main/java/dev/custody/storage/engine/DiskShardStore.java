@@ -4,8 +4,6 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.ImportSpace;
-import dev.custody.storage.ReplicaHeader;
-import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.StateBudget;
 import dev.custody.storage.StorageOptions;
@@ -51,7 +49,8 @@ public final class DiskShardStore implements ShardStore {
                 writeAheadLog,
                 new EntryCache(writeAheadLog, context.options().cacheBytes()),
                 new Checkpointer(load, manifest.salt(), groups.values(), maintenance),
-                damageReporter);
+                damageReporter,
+                this::installImage);
     }
 
     /**
@@ -159,18 +158,15 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
-    public ReplicaImport startImport(UUID groupId, ReplicaHeader header) {
-        return new DiskReplicaImport(context, groupId, header, image -> {
-            byte[] encodedImage = image.encode();
-            services.writeAheadLog()
-                    .append(LogRecord.createWithPayload(LogRecord.Type.REPLACE_GROUP, groupId, encodedImage));
-            return replaceGroup(image, encodedImage);
-        });
-    }
-
-    @Override
     public void setDamageListener(BiConsumer<UUID, CorruptDataException> listener) {
         damageReporter.setListener(listener);
+    }
+
+    private GroupStore installImage(GroupImage image) {
+        byte[] encodedImage = image.encode();
+        services.writeAheadLog()
+                .append(LogRecord.createWithPayload(LogRecord.Type.REPLACE_GROUP, image.groupId(), encodedImage));
+        return replaceGroup(image, encodedImage);
     }
 
     private DiskGroupStore getOrCreateGroup(UUID groupId) {
@@ -224,6 +220,7 @@ public final class DiskShardStore implements ShardStore {
             case SYNC_MARKER -> {}
             case DELETE_GROUP -> removeGroup(header.groupId());
             case REPLACE_GROUP -> replaceGroup(GroupImage.decode(payload), payload);
+            case STAGE_COPY -> getOrCreateGroup(header.groupId()).getStaging().replayRecord(payload);
             default -> getOrCreateGroup(header.groupId()).getLog().replayRecord(header, location, payload);
         }
     }
@@ -237,11 +234,14 @@ public final class DiskShardStore implements ShardStore {
                 .forEach(context.volume()::deleteFile);
         context.volume().syncDirectory();
         for (DiskGroupStore group : groups.values()) {
+            group.listFiles().forEach(name -> context.files().reserveFileNumber(FileKind.parseNumber(name)));
+            group.getStaging().verifyFiles(fileNames);
+            group.getChanges().verifyFiles(fileNames);
             List<String> missingNames = group.listFiles().stream()
                     .filter(name -> !fileNames.contains(name))
                     .toList();
             for (String name : missingNames) {
-                context.files().reserveFileNumber(FileKind.parseNumber(name));
+
                 group.reportDamage(new CorruptDataException("file=%s is missing".formatted(name)));
             }
             if (missingNames.isEmpty()) {

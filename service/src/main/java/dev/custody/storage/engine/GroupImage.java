@@ -28,7 +28,9 @@ record GroupImage(
         @Stored("layers") List<LayerImage> layers,
         @Stored("log") LogImage log,
         @Stored("unverifiedTailAddresses") @Nullable List<Long> unverifiedTailAddresses,
-        @Stored("holesVerified") boolean holesVerified) {
+        @Stored("holesVerified") boolean holesVerified,
+        @Stored("changeHistory") @Nullable ChangeHistory changeHistory,
+        @Stored("stagedCopy") @Nullable StagedCopy stagedCopy) {
     private static final Cbor CBOR = new Cbor(List.of());
 
     GroupImage(
@@ -39,7 +41,7 @@ record GroupImage(
             List<LayerImage> layers,
             LogImage log,
             boolean holesVerified) {
-        this(groupId, appliedIndex, machineState, base, layers, log, null, holesVerified);
+        this(groupId, appliedIndex, machineState, base, layers, log, null, holesVerified, null, null);
     }
 
     /** For a replica whose blocks were all written by this release. */
@@ -65,6 +67,12 @@ record GroupImage(
         List<String> fileNames = new ArrayList<>(base.listFiles());
         fileNames.addAll(BlockSource.listFiles(LayerImage.listAllRuns(layers)));
         fileNames.addAll(log.listFiles());
+        if (changeHistory != null) {
+            fileNames.addAll(changeHistory.listFiles());
+        }
+        if (stagedCopy != null) {
+            fileNames.addAll(stagedCopy.listFiles());
+        }
         return fileNames;
     }
 }

@@ -13,6 +13,7 @@ public enum FileKind {
     BULK("bulk", "CUBK"),
     RUN("run", "CURN"),
     INDEX("index", "CUIX"),
+    CHANGES("changes", "CUCH"),
     BASE_DATA("base", ""),
     BASE_CHECKSUMS("checksums", "");
 

@@ -8,7 +8,7 @@ import java.util.Collection;
 import java.util.List;
 
 /** A sorted set of writes. A layer is a list of sources in which the later one wins. */
-public sealed interface BlockSource permits Memtable, Run, Base, Reversal {
+public sealed interface BlockSource permits Memtable, Run, Base, Reversal, Intersection {
     interface Cursor {
         /** Returns a mapping that contains {@code address}, which never decreases from one call to the next. */
         Mapping findMapping(long address);
@@ -28,6 +28,16 @@ public sealed interface BlockSource permits Memtable, Run, Base, Reversal {
 
     static List<String> listFiles(Collection<? extends BlockSource> sources) {
         return sources.stream().flatMap(source -> source.listFiles().stream()).toList();
+    }
+
+    /** Returns the content of {@code sources}, with zeroes for their gaps, wherever {@code selection} has a write. */
+    static BlockSource selectContent(List<BlockSource> selection, List<BlockSource> sources) {
+        return new Reversal(selection, sources);
+    }
+
+    /** Like {@link #selectContent}, but the gaps of {@code sources} remain gaps. */
+    static BlockSource selectWrites(List<BlockSource> selection, List<BlockSource> sources) {
+        return new Intersection(selection, sources);
     }
 
     /** Returns upper bounds for the merge of {@code sources}. */

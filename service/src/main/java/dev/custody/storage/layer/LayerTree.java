@@ -65,6 +65,7 @@ public final class LayerTree {
 
     public void setLastWriteIndex(long layerId, long index) {
         getLayer(layerId).lastWriteIndex = index;
+        getWritableMemtable(layerId).setLastWriteIndex(index);
     }
 
     /** Returns 0 for a layer that has not been written since the tree was loaded. */

@@ -18,6 +18,7 @@ public final class Memtable implements BlockSource {
     private final Set<String> fileNames = new LinkedHashSet<>();
     private long blockCount;
     private long dataBlockCount;
+    private long lastWriteIndex;
 
     /** Adds {@code blocks}, whose encoded form is in {@code fileName} at {@code position}. */
     public void writeBlocks(BlockBatch blocks, String fileName, long position) {
@@ -37,6 +38,15 @@ public final class Memtable implements BlockSource {
                 fileNames.add(fileName);
             }
         }
+    }
+
+    /** Returns the log index of the newest write. */
+    public long getLastWriteIndex() {
+        return lastWriteIndex;
+    }
+
+    void setLastWriteIndex(long index) {
+        lastWriteIndex = index;
     }
 
     @Override

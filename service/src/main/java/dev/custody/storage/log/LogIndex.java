@@ -106,6 +106,21 @@ public final class LogIndex {
         return 0;
     }
 
+    /** Estimates the size of the entries after {@code previousIndex} up to {@code lastIndex}, taking those of an archive as equal. */
+    public long estimateBytes(long previousIndex, long lastIndex) {
+        long byteCount = listTailLocations(previousIndex, lastIndex).stream()
+                .mapToLong(EntryLocation::length)
+                .sum();
+        for (Archive archive : archives) {
+            long entryCount =
+                    Math.min(lastIndex, archive.lastIndex()) - Math.max(previousIndex, archive.firstIndex() - 1);
+            byteCount += archive.countRecordBytes()
+                    * Math.max(0, entryCount)
+                    / (archive.lastIndex() - archive.firstIndex() + 1);
+        }
+        return byteCount;
+    }
+
     /** Switches to archives that extend the present ones, as far as they are still valid: to {@code lastValidIndex}. */
     public void replaceArchives(List<Archive> extendedArchives, long lastValidIndex) {
         if (!extendedArchives.isEmpty()) {

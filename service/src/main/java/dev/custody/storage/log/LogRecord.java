@@ -41,6 +41,8 @@ public record LogRecord(
         DELETE_GROUP('D'),
         /** The payload is a {@link GroupImage}. */
         REPLACE_GROUP('R'),
+        /** The payload is the durable part of an incomplete import, or empty once that is discarded. */
+        STAGE_COPY('C'),
         /** Exists only for its header, which proves that the records before it were durable. */
         SYNC_MARKER('M'),
         END_OF_SEGMENT('Z');

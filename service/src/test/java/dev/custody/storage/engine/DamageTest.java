@@ -149,7 +149,7 @@ class DamageTest {
     void exportStopsAtDamage() {
         storeBlocksIn(FileKind.BASE_DATA);
         flipBitInMiddleBlock(FileKind.BASE_DATA);
-        ReplicaExport export = fixture.getGroup().startExport();
+        ReplicaExport export = fixture.getGroup().startExport(List.of());
 
         List<Object> results = new ArrayList<>();
         for (int count = 0; count < 5; count++) {

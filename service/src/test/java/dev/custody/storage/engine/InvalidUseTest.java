@@ -60,19 +60,24 @@ class InvalidUseTest {
     @Test
     void rejectsIncompleteOrDamagedCopy() {
         fixture.write(ROOT, BLOCKS);
-        ReplicaExport export = fixture.getGroup().startExport();
-        ReplicaImport target = fixture.getStore().startImport(StoreFixture.OTHER_GROUP_ID, export.getHeader());
+        ReplicaExport export = fixture.getGroup().startExport(List.of());
+        ReplicaImport target = fixture.getStore()
+                .openGroup(StoreFixture.OTHER_GROUP_ID)
+                .getStaging()
+                .startImport(export.getHeader());
         ReplicaChunk first = fixture.readChunk(export, 1);
         ReplicaChunk second = fixture.readChunk(export, 1);
         byte[] bytes = first.blocks().getBytes().clone();
         bytes[bytes.length - 1] ^= 1;
-        ReplicaChunk damaged = new ReplicaChunk(0, new byte[0], ROOT, BlockBatch.wrap(bytes), false, false, List.of());
+        ReplicaChunk damaged =
+                new ReplicaChunk(0, new byte[0], ROOT, BlockBatch.wrap(bytes), false, false, List.of(), 0);
 
         assertThatThrownBy(() -> target.writeChunk(second, () -> {})).hasMessageContaining("sequenceNumber=1");
         assertThatThrownBy(() -> target.writeChunk(damaged, () -> {})).hasMessageContaining("damaged block");
         target.writeChunk(first, () -> {});
         fixture.finishBackgroundWork();
         assertThatThrownBy(() -> target.install(new byte[0])).hasMessageContaining("state=RECEIVING");
-        assertThat(fixture.getStore().listGroups()).containsExactly(StoreFixture.GROUP_ID);
+        assertThat(fixture.getStore().openGroup(StoreFixture.OTHER_GROUP_ID).getAppliedIndex())
+                .isZero();
     }
 }

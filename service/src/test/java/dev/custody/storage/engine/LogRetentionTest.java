@@ -113,7 +113,7 @@ class LogRetentionTest {
     void exportRetainsLaterEntriesAndItsImage() {
         writeEntries(2, 1);
         fixture.finishBackgroundWork();
-        ReplicaExport export = fixture.getGroup().startExport();
+        ReplicaExport export = fixture.getGroup().startExport(List.of());
 
         writeEntries(30, 1);
         fixture.finishBackgroundWork();

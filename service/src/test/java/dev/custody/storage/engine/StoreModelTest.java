@@ -171,6 +171,9 @@ class StoreModelTest {
 
     private void deleteRarely(UUID groupId) {
         if (random.nextInt(4) == 0) {
+            if (transfer != null && transfer.targetId().equals(groupId)) {
+                abortTransfer();
+            }
             store.deleteGroup(groupId);
             recordState(groupId, ExpectedLog.EMPTY);
         }
@@ -186,11 +189,19 @@ class StoreModelTest {
     /** Copies one group over another, a few chunks at a time, while both keep running. */
     private void advanceTransfer(UUID groupId) {
         if (transfer == null) {
-            ReplicaExport source = openGroup(groupId).startExport();
             UUID targetId = workload.chooseFrom(GROUP_IDS);
+            scheduler.runUntil(
+                    "the previous import ends",
+                    openGroup(targetId).getStaging()::prepareImport,
+                    Duration.ofSeconds(10));
+            ReplicaExport source = openGroup(groupId).startExport(List.of());
             List<LogEntry> entries = getExpectedLog(groupId).entries().subList(0, (int)
                     source.getHeader().appliedIndex());
-            transfer = new Transfer(targetId, entries, source, store.startImport(targetId, source.getHeader()));
+            transfer = new Transfer(
+                    targetId,
+                    entries,
+                    source,
+                    store.openGroup(targetId).getStaging().startImport(source.getHeader()));
             return;
         }
         for (int count = random.nextInt(10); count > 0; count--) {

@@ -83,11 +83,14 @@ class UnreadableRangesTest {
             volume.truncateFile(fileName, 10L * Long.BYTES);
         }
         source.restart();
-        ReplicaExport export = source.getGroup().startExport();
+        ReplicaExport export = source.getGroup().startExport(List.of());
         export.skipDamagedIndexes();
 
+        // The 10 readable blocks of the truncated file exceed one stripe.
+        if (!isFileMissing) {
+            source.readChunk(export, 64);
+        }
         assertThat(source.readChunk(export, 64).last()).isTrue();
-
         export.close();
         StoreFixture copy = copyReplica(source);
         assertThat(readVersions(copy, ROOT))
@@ -176,9 +179,10 @@ class UnreadableRangesTest {
     private static StoreFixture copyReplica(StoreFixture source) {
         var volume = new InMemoryVolume();
         var target = new StoreFixture(volume, StorageOptions.SMALL);
-        ReplicaExport export = source.getGroup().startExport();
+        ReplicaExport export = source.getGroup().startExport(List.of());
         export.skipDamagedIndexes();
-        ReplicaImport copy = target.getStore().startImport(StoreFixture.GROUP_ID, export.getHeader());
+        ReplicaImport copy =
+                target.getStore().openGroup(StoreFixture.GROUP_ID).getStaging().startImport(export.getHeader());
         ReplicaChunk chunk;
         do {
             chunk = source.readChunk(export, 4);

@@ -1,0 +1,25 @@
+package dev.custody.storage;
+
+import java.util.List;
+
+/** Receives copies beside one replica, and keeps the durable part of an interrupted one. */
+public interface CopyStaging {
+    /** Returns whether the previous import has ended, and the replica can be a basis. It starts the checkpoint that this needs. */
+    boolean prepareImport();
+
+    /** Lists what an export need not send, the best first. Without {@code mayReuseReplica}, none depends on the replica. */
+    List<CopyBasis> listBases(boolean mayReuseReplica);
+
+    /**
+     * Starts receiving a copy. The replica is unaffected until {@link ReplicaImport#install}.
+     *
+     * @throws IllegalArgumentException if another import has not ended, or the header's basis is no longer listed
+     */
+    ReplicaImport startImport(ReplicaHeader header);
+
+    /** Returns the block data that an interrupted copy has stored. */
+    long getStagedBytes();
+
+    /** Deletes that data, unless an import is using it. */
+    void discardCopy();
+}

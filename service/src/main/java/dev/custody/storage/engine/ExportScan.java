@@ -1,0 +1,136 @@
+package dev.custody.storage.engine;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
+
+import dev.custody.storage.CopyBasis;
+import dev.custody.storage.Layers;
+import dev.custody.storage.ReplicaHeader;
+import dev.custody.storage.ReplicaHeader.LayerLink;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.MergeScan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Finds the blocks of an export. It covers one <em>stripe</em> of addresses in all layers before the next, so that one address
+ * describes the progress whichever layers are merged later. One thread at a time uses it.
+ */
+final class ExportScan {
+    /** {@code completedAddress} is the end of the stripe that this step completes, or else 0. */
+    record LayerStep(long layerId, MergeScan.Step step, long completedAddress) {}
+
+    private record LayerWrites(long layerId, List<BlockSource> sources) {}
+
+    private record Range(long endAddress, List<LayerWrites> layers) {}
+
+    private record LayerScan(long layerId, MergeScan scan) {}
+
+    private final Queue<Range> ranges = new ArrayDeque<>();
+    private final Queue<LayerScan> stripeScans = new ArrayDeque<>();
+    private long stripeEndAddress;
+
+    /** Captures the sources of {@code group}, whose memtables are frozen. */
+    ExportScan(DiskGroupStore group, ReplicaHeader header) {
+        List<LayerWrites> layers = header.layers().stream()
+                .map(link -> new LayerWrites(
+                        link.layerId(), group.getTree().listSources(link.parentLayerId(), link.layerId())))
+                .toList();
+        CopyBasis basis = header.basis();
+        if (basis != null) {
+            Set<Long> unchangedIds = listUnchangedLayers(header);
+            for (CopyBasis.HeldRange range : basis.ranges()) {
+                List<BlockSource> changes = group.getChanges().listSourcesSince(range.appliedIndex());
+                ranges.add(new Range(range.endAddress(), selectChanges(layers, unchangedIds, changes)));
+            }
+        }
+        ranges.add(new Range(END_ADDRESS, layers));
+    }
+
+    boolean isFinished() {
+        return stripeEndAddress == END_ADDRESS && stripeScans.isEmpty();
+    }
+
+    /** Returns an empty step once the scan is finished. */
+    LayerStep advance(StorageContext context, int maxExtentCount, int maxBlockCount) {
+        if (stripeScans.isEmpty()) {
+            startStripe(context);
+        }
+        LayerScan layer = stripeScans.element();
+        MergeScan.Step step = layer.scan().advance(maxExtentCount, maxBlockCount);
+        if (layer.scan().isFinished()) {
+            stripeScans.remove();
+        }
+        return new LayerStep(layer.layerId(), step, stripeScans.isEmpty() ? stripeEndAddress : 0);
+    }
+
+    /**
+     * A layer whose child has another origin has had a descendant all along, and so has not been written. The receiver may
+     * have folded later layers into it, and then cannot add a run there.
+     */
+    private static Set<Long> listUnchangedLayers(ReplicaHeader header) {
+        Map<Long, Long> originIds = CopyBasis.mapOrigins(header.listFirstOrigins());
+        Set<Long> layerIds = new HashSet<>();
+        for (LayerLink link : header.layers()) {
+            if (link.parentLayerId() != Layers.EMPTY
+                    && !Objects.equals(originIds.get(link.layerId()), originIds.get(link.parentLayerId()))) {
+                layerIds.add(link.parentLayerId());
+            }
+        }
+        return layerIds;
+    }
+
+    /** The root, which is first, has no record of a trim that was folded, so its gaps are sent as zeroes. */
+    private static List<LayerWrites> selectChanges(
+            List<LayerWrites> layers, Set<Long> unchangedIds, List<BlockSource> changes) {
+        long rootId = layers.getFirst().layerId();
+        return layers.stream()
+                .filter(layer -> !unchangedIds.contains(layer.layerId()))
+                .map(layer -> new LayerWrites(
+                        layer.layerId(),
+                        List.of(
+                                layer.layerId() == rootId
+                                        ? BlockSource.selectContent(changes, layer.sources())
+                                        : BlockSource.selectWrites(changes, layer.sources()))))
+                .toList();
+    }
+
+    /** Reads only indexes, to end the stripe where the densest layer reaches its size. */
+    private void startStripe(StorageContext context) {
+        long startAddress = stripeEndAddress;
+        if (ranges.element().endAddress() == startAddress && startAddress < END_ADDRESS) {
+            ranges.remove();
+        }
+        Range range = ranges.element();
+        int maxBlockCount = (int) (context.options().computeCopyStripeBytes() / BLOCK_BYTES);
+        stripeEndAddress = range.endAddress();
+        List<MergeScan.Step> steps = new ArrayList<>();
+        for (LayerWrites layer : range.layers()) {
+            steps.add(new MergeScan(context, layer.sources(), startAddress, stripeEndAddress)
+                    .advance(maxBlockCount, maxBlockCount));
+            stripeEndAddress = steps.getLast().endAddress();
+        }
+        for (int layerIndex = 0; layerIndex < steps.size(); layerIndex++) {
+            LayerWrites layer = range.layers().get(layerIndex);
+            boolean isOnlyCandidate = stripeScans.isEmpty() && layerIndex == steps.size() - 1;
+            if (isOnlyCandidate || hasContentInStripe(steps.get(layerIndex))) {
+                stripeScans.add(new LayerScan(
+                        layer.layerId(), new MergeScan(context, layer.sources(), startAddress, stripeEndAddress)));
+            }
+        }
+    }
+
+    /** Holes count, because they must be verified. */
+    private boolean hasContentInStripe(MergeScan.Step step) {
+        return (!step.extents().isEmpty() && step.extents().getFirst().startAddress() < stripeEndAddress)
+                || !step.holes().isEmpty()
+                || !step.unreadable().isEmpty();
+    }
+}
