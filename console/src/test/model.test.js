@@ -40,6 +40,7 @@ function createHistory(region, status, events) {
       time_millis: timeMillis,
       request_id: '',
       operator: '',
+      detail: '',
     })),
   };
 }

@@ -1,4 +1,6 @@
 const JOB_ACTIONS = ['submit_job', 'cancel_job', 'set_job_priority'];
+/** An apply is no job. */
+export const APPLY_ACTIONS = ['create', 'change_spec'];
 const OMITTED_TOP_LEVEL_KEYS = ['request_id', 'attempt'];
 
 /** For these flags, false is the same as an absent field. */
@@ -15,7 +17,7 @@ export function findJobId({ group, action, outcome, request_id: requestId }) {
   const hasJob =
     group === null
       ? JOB_ACTIONS.includes(action) && ['accepted', 'done'].includes(outcome)
-      : requestId !== '' && !requestId.startsWith('automatic/');
+      : requestId !== '' && !requestId.startsWith('automatic/') && !APPLY_ACTIONS.includes(action);
   // A step of a job appends its name after a slash, which no job's own ID contains.
   return hasJob ? requestId.split('/')[0] : null;
 }

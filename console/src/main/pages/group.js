@@ -12,6 +12,7 @@ import { ServerNotices } from '../components/servers.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
 import { renderTable } from '../components/table.js';
 import { WriteRestrictionNotices } from '../components/write-restriction.js';
+import { APPLY_ACTIONS } from '../model/audit-events.js';
 import { mergeBackups } from '../model/backups.js';
 import { sumBy } from '../model/collections.js';
 import { isSplit, mergeGroup } from '../model/fleet.js';
@@ -227,8 +228,10 @@ function EventTable({ reports, emptyText }) {
       {
         title: 'Request ID',
         getValue: (event) => event.request_id,
-        renderCell: ({ request_id: id }) => id && (id.includes('/') ? id : h(ItemLink, { section: 'jobs', id })),
+        renderCell: ({ request_id: id, action }) =>
+          id && (id.includes('/') || APPLY_ACTIONS.includes(action) ? id : h(ItemLink, { section: 'jobs', id })),
       },
+      { title: 'Detail', layout: 'wrapping', getValue: (event) => event.detail },
     ],
   });
 }

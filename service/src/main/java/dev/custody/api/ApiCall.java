@@ -29,6 +29,7 @@ final class ApiCall {
     private static final Pattern INTEGER = Pattern.compile("\\d{1,18}");
 
     private static final String CALLER_ATTRIBUTE = "custody.caller";
+    private static final String REQUEST_ID_ATTRIBUTE = "custody.requestId";
     private static final String BODY_ATTRIBUTE = "custody.body";
 
     private static final String CHANGE_ATTRIBUTE = "custody.change";
@@ -50,6 +51,15 @@ final class ApiCall {
     /** Returns the holder of the request's token. A public route has none. */
     Caller getCaller() {
         return requireNonNull(context.attribute(CALLER_ATTRIBUTE));
+    }
+
+    void setRequestId(String requestId) {
+        context.attribute(REQUEST_ID_ATTRIBUTE, requestId);
+    }
+
+    /** Returns the ID under which the audit trail has this request, or an empty string for a dry run. */
+    String getRequestId() {
+        return requireNonNullElse(context.<String>attribute(REQUEST_ID_ATTRIBUTE), "");
     }
 
     void setChange(ChangeRequest change) {

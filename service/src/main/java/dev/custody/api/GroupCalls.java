@@ -132,6 +132,7 @@ final class GroupCalls {
                         firstPage.status(),
                         firstPage.spec(),
                         firstPage.history(),
+                        firstPage.specChanges(),
                         List.copyOf(backupsById.values()),
                         false,
                         storedBytesById,
@@ -155,7 +156,9 @@ final class GroupCalls {
                     .sum();
             RequestMemory.addOutput(HEAP_BYTES_PER_SPEC_BYTE * specBytes
                     + BYTES_PER_DETAIL_ENTRY
-                            * (detail.backups().size() + detail.history().size()));
+                            * (detail.backups().size()
+                                    + detail.history().size()
+                                    + detail.specChanges().size()));
         }
     }
 

@@ -27,6 +27,7 @@ import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
+import dev.custody.model.SpecDifference;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -77,7 +78,8 @@ final class GroupFileApplier {
                 details,
                 changes,
                 true,
-                force);
+                force,
+                call);
         if (hasRejection(changes)) {
             listPendingGroups(changes)
                     .forEach(name -> changes.put(
@@ -101,7 +103,8 @@ final class GroupFileApplier {
                     details,
                     changes,
                     false,
-                    force);
+                    force,
+                    call);
         }
         return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
     }
@@ -194,7 +197,10 @@ final class GroupFileApplier {
         if (status.deleted()) {
             return createChange(name, Change.CREATED, "");
         }
-        return createChange(name, group.spec().equals(detail.spec()) ? Change.UNCHANGED : Change.UPDATED, "");
+        return group.spec().equals(detail.spec())
+                ? createChange(name, Change.UNCHANGED, "")
+                : new GroupChange(
+                        name, Change.UPDATED, null, "", SpecDifference.compareSpecs(detail.spec(), group.spec()));
     }
 
     private void createPlacements(List<String> groupNames) {
@@ -227,7 +233,8 @@ final class GroupFileApplier {
             Map<String, GroupReply.Detail> details,
             Map<String, GroupChange> changes,
             boolean dryRun,
-            boolean force) {
+            boolean force,
+            ApiCall call) {
         Map<String, GroupReply.Command> replies = calls.callGroups(
                 groupNames,
                 name -> new GroupRequest.ApplySpec(
@@ -236,7 +243,9 @@ final class GroupFileApplier {
                         details.containsKey(name)
                                 ? requireNonNull(details.get(name)).logIndex()
                                 : 0L,
-                        force),
+                        force,
+                        call.getRequestId(),
+                        call.getCaller().name()),
                 APPLY_TIMEOUT);
         for (String name : groupNames) {
             GroupReply.Command reply = replies.get(name);

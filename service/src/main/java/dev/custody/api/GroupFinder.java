@@ -230,11 +230,12 @@ final class GroupFinder {
         if (matches.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.EMPTY_SELECTION,
-                    "no group in region %s matches the selection (selector=%s, split=%s); %ssee `custody group list`"
+                    "no group in region %s matches the selection (selector=%s, split=%s)%s; %ssee `custody group list`"
                             .formatted(
                                     region.getName(),
                                     selection.selector(),
                                     selection.split(),
+                                    selection.formatSelectorHint(),
                                     selection.split() ? SPLIT_EXPLANATION : ""));
         }
         return matches;

@@ -14,6 +14,10 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.security.Role;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -82,13 +86,27 @@ final class GroupRoutes {
 
     private GroupHistory showHistory(String groupName) {
         finder.findGroup(groupName, GroupCalls.COMMAND_TIMEOUT).requireStatus();
-        return new GroupHistory(
-                region.getName(),
-                groupName,
-                calls.readDetail(groupName).history().stream()
-                        .map(event -> new GroupHistory.Event(
-                                event.action(), event.epoch(), event.timeMillis(), event.requestId(), event.operator()))
-                        .toList());
+        GroupReply.Detail detail = calls.readDetail(groupName);
+        List<GroupHistory.Event> events = new ArrayList<>();
+        Deque<GroupReply.SpecChange> specChanges = new ArrayDeque<>(detail.specChanges());
+        Comparator<GroupReply.HistoryEvent> order = Comparator.comparingLong(GroupReply.HistoryEvent::epoch)
+                .thenComparingLong(GroupReply.HistoryEvent::timeMillis);
+        // A merge keeps each list in its log order, which a sort by the primaries' clocks would not.
+        for (GroupReply.HistoryEvent event : detail.history()) {
+            while (!specChanges.isEmpty()
+                    && order.compare(specChanges.getFirst().event(), event) < 0) {
+                GroupReply.SpecChange change = specChanges.removeFirst();
+                events.add(describeEvent(change.event(), change.detail()));
+            }
+            events.add(describeEvent(event, ""));
+        }
+        specChanges.forEach(change -> events.add(describeEvent(change.event(), change.detail())));
+        return new GroupHistory(region.getName(), groupName, events);
+    }
+
+    private static GroupHistory.Event describeEvent(GroupReply.HistoryEvent event, String detail) {
+        return new GroupHistory.Event(
+                event.action(), event.epoch(), event.timeMillis(), event.requestId(), event.operator(), detail);
     }
 
     private GroupDiff diffGroup(String groupName) {

@@ -13,9 +13,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +28,6 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
     private static final String REQUEST_ID = "request_id";
     private static final String DRY_RUN = "dry_run";
     private static final int MAX_DETAIL_LENGTH = 1000;
-    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Cs}\\p{Zl}\\p{Zp}]");
 
     void runAudited(Route route, String action, Context context) throws Exception {
         ApiCall call = new ApiCall(context);
@@ -41,6 +37,7 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
             return;
         }
         String requestId = resolveRequestId(context, body);
+        call.setRequestId(requestId);
         admitChange(route, context);
         var event = new AuditEvent(
                 UUID.randomUUID().toString(),
@@ -99,22 +96,6 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
         String text = context.path()
                 + (context.queryString() == null ? "" : "?" + context.queryString())
                 + (body.text().isEmpty() ? "" : " " + body.text());
-        return truncateDetail(escapeInvisibleCharacters(truncateDetail(text)));
-    }
-
-    private static String truncateDetail(String text) {
-        if (text.length() <= MAX_DETAIL_LENGTH) {
-            return text;
-        }
-        boolean splitsPair = Character.isLowSurrogate(text.charAt(MAX_DETAIL_LENGTH));
-        return text.substring(0, MAX_DETAIL_LENGTH - (splitsPair ? 1 : 0)) + "...";
-    }
-
-    /** Control and format characters could move a terminal's cursor or reorder the text around them. */
-    private static String escapeInvisibleCharacters(String text) {
-        return INVISIBLE_CHARACTER
-                .matcher(text)
-                .replaceAll(match -> Matcher.quoteReplacement(
-                        match.group().chars().mapToObj("\\u%04X"::formatted).collect(Collectors.joining())));
+        return AuditEvent.formatDetail(text, MAX_DETAIL_LENGTH);
     }
 }

@@ -26,6 +26,8 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
     private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
     private static final int PRUNE_INTERVAL_SEGMENTS = 64;
     private static final int MAX_SEGMENT_EVENT_COUNT = 1000;
+    /** At three bytes a character, this keeps a segment below the 1 MiB limit of a znode. */
+    private static final int MAX_SEGMENT_DETAIL_LENGTH = 200_000;
 
     /** Bounds the work of one query whose filter matches little. */
     private static final int MAX_SCANNED_EVENT_COUNT = 10_000;
@@ -113,8 +115,18 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
         batch.stream()
                 .flatMap(submission -> submission.events().stream())
                 .gather(Gatherers.windowFixed(MAX_SEGMENT_EVENT_COUNT))
-                .forEach(this::appendSegment);
+                .forEach(this::appendEvents);
         batch.forEach(_ -> submissions.remove().onDurable().run());
+    }
+
+    private void appendEvents(List<AuditEvent> events) {
+        if (events.size() > 1
+                && events.stream().mapToInt(event -> event.detail().length()).sum() > MAX_SEGMENT_DETAIL_LENGTH) {
+            appendEvents(events.subList(0, events.size() / 2));
+            appendEvents(events.subList(events.size() / 2, events.size()));
+        } else {
+            appendSegment(events);
+        }
     }
 
     private Segment appendSegment(List<AuditEvent> events) {

@@ -99,6 +99,7 @@ record GroupDescriber(
                 buildStatus(divergence.countDivergence()),
                 findSpec(),
                 context.getCommitted().listHistory(),
+                context.getCommitted().getSpecHistory().listChanges(),
                 page,
                 remaining.hasNext(),
                 storedBytes,

@@ -1,5 +1,8 @@
 package dev.custody.model;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,30 @@ public record AuditEvent(
 
     public static final String DONE = "done";
 
+    private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Cs}\\p{Zl}\\p{Zp}]");
+
     public AuditEvent withOutcome(String newOutcome) {
         return new AuditEvent(id, timeMillis, actor, action, requestId, group, newOutcome, detail);
+    }
+
+    /** Makes a user's text fit for {@link #detail}. A text above {@code maxLength} is cut there, and ends with three dots. */
+    public static String formatDetail(String text, int maxLength) {
+        return truncateText(escapeInvisibleCharacters(truncateText(text, maxLength)), maxLength);
+    }
+
+    private static String truncateText(String text, int maxLength) {
+        if (text.length() <= maxLength) {
+            return text;
+        }
+        boolean splitsPair = Character.isLowSurrogate(text.charAt(maxLength));
+        return text.substring(0, maxLength - (splitsPair ? 1 : 0)) + "...";
+    }
+
+    /** Control and format characters could move a terminal's cursor or reorder the text around them. */
+    private static String escapeInvisibleCharacters(String text) {
+        return INVISIBLE_CHARACTER
+                .matcher(text)
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        match.group().chars().mapToObj("\\u%04X"::formatted).collect(Collectors.joining())));
     }
 }

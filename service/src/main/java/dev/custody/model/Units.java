@@ -2,8 +2,10 @@ package dev.custody.model;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -50,6 +52,28 @@ public final class Units {
         int exponent = (Long.SIZE - 1 - Long.numberOfLeadingZeros(byteCount)) / 10;
         return String.format(
                 Locale.ROOT, "%.1f %s", byteCount / (double) (1L << (10 * exponent)), SIZE_SUFFIXES[exponent - 1]);
+    }
+
+    /** The result parses to the same value. */
+    public static String formatExactBytes(long byteCount) {
+        return formatExactQuantity(byteCount, SIZE_UNITS, "TiB", "TB", "GiB", "GB", "MiB", "MB", "KiB", "B");
+    }
+
+    /** The result parses to the same value. */
+    public static String formatExactDuration(long millis) {
+        return formatExactQuantity(millis, DURATION_UNITS, "h", "m", "s", "ms");
+    }
+
+    /** Uses the first of {@code unitNames} that divides {@code value}. */
+    private static String formatExactQuantity(long value, Map<String, Long> units, String... unitNames) {
+        for (String unitName : unitNames) {
+            long multiplier = Objects.requireNonNull(units.get(unitName.toLowerCase(Locale.ROOT)));
+            if (value % multiplier == 0) {
+                return (value / multiplier) + unitName;
+            }
+        }
+        throw new IllegalArgumentException(
+                "none of unitNames=%s divides value=%d".formatted(List.of(unitNames), value));
     }
 
     private static long parseQuantity(String text, Map<String, Long> units, String kind, String examples) {

@@ -705,6 +705,12 @@ components:
         region: {type: string}
         dry_run: {type: boolean}
         results: {type: array, items: {$ref: '#/components/schemas/ApplyResult.GroupChange'}}
+    SpecDifference:
+      type: object
+      properties:
+        key: {description: 'A key of the group file, such as servers[db].disks[data].size', type: string}
+        old_value: {type: [string, 'null']}
+        new_value: {type: [string, 'null']}
     ApplyResult.GroupChange:
       type: object
       properties:
@@ -712,6 +718,10 @@ components:
         change: {$ref: '#/components/schemas/ApplyResult.Change'}
         reason: {oneOf: [{$ref: '#/components/schemas/RefusalReason'}, {type: 'null'}]}
         message: {type: string}
+        differences:
+          description: The keys that an update changes
+          type: array
+          items: {$ref: '#/components/schemas/SpecDifference'}
     AttachmentList:
       type: object
       properties:
@@ -918,6 +928,7 @@ components:
         time_millis: {type: integer, format: int64}
         request_id: {type: string}
         operator: {type: string}
+        detail: {description: 'For change_spec, each changed key with its old and new values; otherwise empty', type: string}
     GroupList:
       type: object
       properties:

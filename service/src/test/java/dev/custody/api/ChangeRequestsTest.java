@@ -272,6 +272,7 @@ class ChangeRequestsTest {
         api.createGroups("a");
 
         assertThat(api.region.changes)
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("requestId", "operator")
                 .containsExactly(
                         new GroupRequest.ApplySpec(api.region.getGroup("a").spec, false, FakeRegion.LOG_INDEX, false));
     }

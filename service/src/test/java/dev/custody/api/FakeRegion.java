@@ -65,6 +65,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile GroupReply.SpaceDemand copyDemand;
         volatile boolean available = true;
         volatile List<Backup> backups = List.of();
+        volatile List<GroupReply.SpecChange> specChanges = List.of();
         volatile List<GroupReply.HistoryEvent> history = List.of();
         volatile Function<Long, GroupReply.AllocatedData> readAllocated;
 
@@ -144,6 +145,7 @@ final class FakeRegion implements Region, GroupClient {
                 createStatus(group),
                 group.spec,
                 group.history,
+                group.specChanges,
                 group.backups.subList(startIndex, endIndex),
                 endIndex < group.backups.size(),
                 Map.of(),

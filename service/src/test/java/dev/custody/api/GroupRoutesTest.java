@@ -9,6 +9,7 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.GroupDiff;
+import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.Json;
@@ -20,6 +21,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryState;
+import dev.custody.model.SpecDifference;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -249,6 +251,33 @@ class GroupRoutesTest {
 
     private static List<Change> listChanges(ApplyResult result) {
         return result.results().stream().map(ApplyResult.GroupChange::change).toList();
+    }
+
+    @Test
+    void listsTheChangedKeysOfADryRun() {
+        api.applyGroups("", formatGroup("orders", "north", "64MiB"));
+
+        assertThat(api.applyGroups("?dry_run=true", formatGroup("orders", "north", "1TiB"))
+                        .results()
+                        .getFirst()
+                        .differences())
+                .containsExactly(new SpecDifference("servers[db].disks[data].size", "64MiB", "1TiB"));
+    }
+
+    @Test
+    void mergesSpecChangesIntoTheHistory() {
+        api.createGroups("orders");
+        FakeRegion.Group group = api.region.getGroup("orders");
+        group.history = List.of(
+                new GroupReply.HistoryEvent("create", 1, 10, "a", "ann"),
+                new GroupReply.HistoryEvent("takeover", 3, 30, "c", "ann"));
+        group.specChanges = List.of(
+                new GroupReply.SpecChange(new GroupReply.HistoryEvent("change_spec", 1, 20, "b", "bob"), "rpo"),
+                new GroupReply.SpecChange(new GroupReply.HistoryEvent("change_spec", 3, 40, "d", "bob"), "priority"));
+
+        assertThat(api.get("/v1/groups/orders/history", GroupHistory.class).events())
+                .map(event -> event.requestId() + ":" + event.detail())
+                .containsExactly("a:", "b:rpo", "c:", "d:priority");
     }
 
     @Test

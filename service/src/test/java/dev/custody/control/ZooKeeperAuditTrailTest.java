@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +60,27 @@ class ZooKeeperAuditTrailTest {
         assertThat(new AuditSegments(curator).listNewestFirst()).hasSizeBetween(11, 12);
         assertThat(listAllEvents(_ -> true, 777)).isEqualTo(events.reversed());
         assertThat(listAllEvents(events.getFirst()::equals, 1)).containsExactly(events.getFirst());
+    }
+
+    @Test
+    void storesABatchWhoseDetailsExceedTheLimitOfAZnode() {
+        var random = new Random(1);
+        List<AuditEvent> events = createEvents(100).stream()
+                .map(event -> new AuditEvent(
+                        event.id(),
+                        0,
+                        "ann",
+                        "change_spec",
+                        "request",
+                        "orders",
+                        AuditEvent.DONE,
+                        new String(random.ints(30_000, ' ', '~').toArray(), 0, 30_000)))
+                .toList();
+        var stored = new CompletableFuture<Void>();
+
+        trail.submitEvents(events, () -> stored.complete(null));
+
+        assertThat(stored).succeedsWithin(TIMEOUT);
     }
 
     @Test

@@ -82,7 +82,7 @@ final class ContentOracle {
                 .anyMatch(region -> region.detail().history().stream()
                         .filter(region::replacesContent)
                         .anyMatch(event -> version.equals(
-                                event.requestId().isEmpty()
+                                event.action().equals("create")
                                         ? initialVersion
                                         : getSource(region, event).version())));
         assertThat(wasWritten || wasRestored)

@@ -179,7 +179,7 @@ final class Operator {
         String peerOperator = region.getName().equals("north") ? "south-operator" : "north-operator";
         boolean endsPeerFailover =
                 event.action().equals("takeover") && event.operator().equals(peerOperator);
-        return !event.requestId().isEmpty() && !endsPeerFailover && !RequestOracle.isAutomaticRelease(event);
+        return !event.action().equals("create") && !endsPeerFailover && !RequestOracle.isAutomaticRelease(event);
     }
 
     private String getName() {

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A region with its operator, its fault injector and one client per group. The methods that wait advance the time. */
 record Site(
@@ -66,7 +67,9 @@ record Site(
 
     /** The trail must come to hold each of the operator's changes in the group's history, and no other. */
     void checkAuditTrail(String groupName) {
-        Set<String> expected = awaitDetail(groupName).history().stream()
+        GroupReply.Detail detail = awaitDetail(groupName);
+        Set<String> expected = Stream.concat(
+                        detail.history().stream(), detail.specChanges().stream().map(GroupReply.SpecChange::event))
                 .filter(event -> !event.requestId().isEmpty())
                 .map(event -> event.action() + " " + event.requestId().split("/", 2)[0])
                 .collect(Collectors.toSet());

@@ -116,7 +116,7 @@ final class StaleClient {
     }
 
     private static String formatKey(HistoryEvent event) {
-        return event.requestId().isEmpty() ? event.action() + "@" + event.epoch() : event.requestId();
+        return event.action().equals("create") ? event.action() + "@" + event.epoch() : event.requestId();
     }
 
     /** The history of a clone's origin lists the request too. */

@@ -8,6 +8,7 @@ import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.GroupFile;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.SpecDifference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,7 +34,8 @@ public final class GroupApplier {
             Outcome outcome,
             Change change,
             @Nullable RefusalReason reason,
-            String message) {}
+            String message,
+            List<SpecDifference> differences) {}
 
     private final ClusterClient cluster;
     private final OutageRetrier retrier;
@@ -176,7 +178,14 @@ public final class GroupApplier {
             case REFUSED -> Outcome.REFUSED;
             case FAILED -> Outcome.FAILED;
         };
-        return new Result(change.group(), regionName, outcome, change.change(), change.reason(), change.message());
+        return new Result(
+                change.group(),
+                regionName,
+                outcome,
+                change.change(),
+                change.reason(),
+                change.message(),
+                change.differences());
     }
 
     /** Explains why every region that answered skipped a group. */
@@ -186,7 +195,13 @@ public final class GroupApplier {
         }
         if (!regionFailures.isEmpty()) {
             return new Result(
-                    groupName, null, Outcome.FAILED, Change.FAILED, null, String.join("; ", regionFailures.values()));
+                    groupName,
+                    null,
+                    Outcome.FAILED,
+                    Change.FAILED,
+                    null,
+                    String.join("; ", regionFailures.values()),
+                    List.of());
         }
         return new Result(
                 groupName,
@@ -195,7 +210,8 @@ public final class GroupApplier {
                 Change.REFUSED,
                 RefusalReason.NOT_ACTIVE,
                 "no region is active for group %s; set active_region if it is new, or run: custody takeover %s --region REGION"
-                        .formatted(groupName, groupName));
+                        .formatted(groupName, groupName),
+                List.of());
     }
 
     private static Result cancelIfAccepted(Result result) {
@@ -209,6 +225,7 @@ public final class GroupApplier {
                 Outcome.CANCELLED,
                 Change.SKIPPED,
                 null,
-                "not applied, because another group in the file cannot be applied");
+                "not applied, because another group in the file cannot be applied",
+                List.of());
     }
 }

@@ -76,6 +76,7 @@ final class GroupApplyCommand extends ClusterCommand {
         output.printResult(
                 new Document(requestId, changeOptions.dryRun, results, serverProblems),
                 () -> formatChanges(results)
+                        + formatDifferences(results)
                         + report.formatProblems()
                         + formatSummary(results)
                         + ServerProblem.formatProblems(serverProblems));
@@ -136,6 +137,17 @@ final class GroupApplyCommand extends ClusterCommand {
         Table table = new Table("GROUP", "REGION", "CHANGE");
         changes.forEach(result -> table.addRow(result.group(), result.region(), formatEnum(result.change())));
         return changes.isEmpty() ? "" : table.formatFirstRows();
+    }
+
+    /** A dry run is read before an irreversible change, so it omits no row. */
+    private String formatDifferences(List<GroupApplier.Result> results) {
+        if (results.stream().allMatch(result -> result.differences().isEmpty())) {
+            return "";
+        }
+        Table table = new Table("GROUP", "REGION", "CHANGED KEY");
+        results.forEach(result -> result.differences()
+                .forEach(difference -> table.addRow(result.group(), result.region(), difference.formatText())));
+        return "\n" + (changeOptions.dryRun ? table.formatRows() : table.formatFirstRows());
     }
 
     private String formatSummary(List<GroupApplier.Result> results) {

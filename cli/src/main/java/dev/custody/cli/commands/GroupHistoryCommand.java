@@ -11,11 +11,20 @@ import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "history", description = "List a group's custody changes and other jobs in both regions, oldest first.")
+@Command(
+        name = "history",
+        description = "List a group's custody changes, spec changes and other jobs in both regions, oldest first.")
 final class GroupHistoryCommand extends ClusterCommand {
     record Document(String group, List<Event> events) {}
 
-    record Event(String region, String action, long epoch, long timeMillis, String requestId, String operator) {}
+    record Event(
+            String region,
+            String action,
+            long epoch,
+            long timeMillis,
+            String requestId,
+            String operator,
+            String detail) {}
 
     @Mixin
     private GroupReference groupReference;
@@ -37,7 +46,8 @@ final class GroupHistoryCommand extends ClusterCommand {
                                 event.epoch(),
                                 event.timeMillis(),
                                 event.requestId(),
-                                event.operator())))
+                                event.operator(),
+                                event.detail())))
                 .sorted(Comparator.comparingLong(Event::timeMillis))
                 .toList();
         output.printResult(new Document(groupReference.name, events), () -> formatRows(events));
@@ -45,14 +55,15 @@ final class GroupHistoryCommand extends ClusterCommand {
     }
 
     private static String formatRows(List<Event> events) {
-        Table table = new Table("TIME", "REGION", "ACTION", "EPOCH", "OPERATOR", "REQUEST ID");
+        Table table = new Table("TIME", "REGION", "ACTION", "EPOCH", "OPERATOR", "REQUEST ID", "DETAIL");
         events.forEach(event -> table.addRow(
                 Formats.formatTime(event.timeMillis()),
                 event.region(),
                 event.action(),
                 event.epoch(),
                 event.operator(),
-                event.requestId()));
+                event.requestId(),
+                event.detail()));
         return table.formatRows();
     }
 }

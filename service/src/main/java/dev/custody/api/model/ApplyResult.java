@@ -1,6 +1,7 @@
 package dev.custody.api.model;
 
 import dev.custody.model.RefusalReason;
+import dev.custody.model.SpecDifference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,5 +25,14 @@ public record ApplyResult(String region, boolean dryRun, List<GroupChange> resul
 
     /** A skipped group has the {@code reason} {@code NOT_ACTIVE} if this region holds its disks, as the standby. */
     public record GroupChange(
-            String group, Change change, @Nullable RefusalReason reason, String message) {}
+            String group,
+            Change change,
+            @Nullable RefusalReason reason,
+            String message,
+            List<SpecDifference> differences) {
+        /** For every change but an update. */
+        public GroupChange(String group, Change change, @Nullable RefusalReason reason, String message) {
+            this(group, change, reason, message, List.of());
+        }
+    }
 }

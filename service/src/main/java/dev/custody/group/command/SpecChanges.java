@@ -11,6 +11,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.AuditedChange;
 import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -141,7 +142,13 @@ public final class SpecChanges {
             long firstEpoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
             if (!dryRun) {
                 UnmanagedClientCheck.clearUnguardedWriters(context);
-                context.propose(new GroupCommand.Create(spec, firstEpoch, context.generateId(), timeMillis, true));
+                context.propose(new GroupCommand.Create(
+                        spec,
+                        firstEpoch,
+                        context.generateId(),
+                        timeMillis,
+                        true,
+                        AuditedChange.describeApply(request, null, timeMillis)));
             }
             return CommandResults.createDone("created", firstEpoch);
         }
@@ -159,7 +166,8 @@ public final class SpecChanges {
             return CommandResults.createRefused(refusal, epoch, null);
         }
         if (!dryRun) {
-            context.propose(new GroupCommand.ChangeSpec(spec, timeMillis));
+            context.propose(new GroupCommand.ChangeSpec(
+                    spec, timeMillis, AuditedChange.describeApply(request, getActiveSpec(), timeMillis)));
         }
         return CommandResults.createDone("changed", epoch);
     }

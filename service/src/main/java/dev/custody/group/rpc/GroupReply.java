@@ -89,6 +89,7 @@ public sealed interface GroupReply {
             @Wire(1) Status status,
             @Wire(2) @Nullable GroupSpec spec,
             @Wire(3) List<HistoryEvent> history,
+            @Wire(55) List<SpecChange> specChanges,
             @Wire(4) List<Backup> backups,
             @Wire(5) boolean hasMoreBackups,
             @Wire(6) Map<String, Long> backupStoredBytes,
@@ -108,6 +109,11 @@ public sealed interface GroupReply {
             @Wire(4) UUID takeoverId,
             @Wire(5) Protection protection,
             @Wire(6) boolean isRecordAwaited) {}
+
+    /** An apply that changed the spec. {@code detail} has each changed key, with its old and new values. */
+    record SpecChange(
+            @Wire(1) @Stored("event") HistoryEvent event,
+            @Wire(2) @Stored("detail") String detail) {}
 
     /** A creation, or a request that has acted, in this region. {@code action} is create, stand_down or the job's. */
     record HistoryEvent(

@@ -62,10 +62,16 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(1) GroupSpec spec,
             @Wire(2) boolean dryRun,
             @Wire(3) @Nullable Long readLogIndex,
-            @Wire(10) boolean force)
+            @Wire(10) boolean force,
+            @Wire(4) String requestId,
+            @Wire(5) String operator)
             implements GroupRequest<GroupReply.Command> {
         public ApplySpec(GroupSpec spec, boolean dryRun) {
             this(spec, dryRun, null, false);
+        }
+
+        public ApplySpec(GroupSpec spec, boolean dryRun, @Nullable Long readLogIndex, boolean force) {
+            this(spec, dryRun, readLogIndex, force, "apply", "anonymous");
         }
     }
 

@@ -3,11 +3,15 @@ package dev.custody.group.state;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.CustodyRecord;
+import dev.custody.group.rpc.GroupReply.HistoryEvent;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.ServerStopText;
+import dev.custody.model.SpecDifference;
 import dev.custody.model.Stored;
 import java.util.List;
 import java.util.Locale;
@@ -28,6 +32,22 @@ public record AuditedChange(
         @Stored("detail") String detail,
         @Stored("outcome") @Nullable String outcome) {
     private static final int MAX_QUEUED_COUNT = 512;
+    private static final int MAX_SPEC_DETAIL_LENGTH = 30_000;
+
+    /** {@code oldSpec} is null for a creation. */
+    public static AuditedChange describeApply(
+            GroupRequest.ApplySpec request, @Nullable GroupSpec oldSpec, long timeMillis) {
+        String differences = SpecDifference.compareSpecs(oldSpec, request.spec()).stream()
+                .map(SpecDifference::formatText)
+                .collect(Collectors.joining("; "));
+        return new AuditedChange(
+                oldSpec == null ? "create" : "change_spec",
+                timeMillis,
+                request.operator(),
+                request.requestId(),
+                AuditEvent.formatDetail(differences, MAX_SPEC_DETAIL_LENGTH),
+                AuditEvent.DONE);
+    }
 
     /** Returns null for a command that is not audited. There is no default case, so each new command is classified. */
     static @Nullable AuditedChange describeCommand(GroupCommand command, CustodyRecord before, CustodyRecord after) {
@@ -77,11 +97,10 @@ public record AuditedChange(
                                 observation.peer().custody().requestId(),
                                 describeTransition(before, after),
                                 AuditEvent.DONE);
+            case GroupCommand.Create create -> create.audit();
+            case GroupCommand.ChangeSpec change -> change.audit();
             // The trail has the API request for these.
-            case GroupCommand.Create _,
-                    GroupCommand.SetResyncPriority _,
-                    GroupCommand.ChangeSpec _,
-                    GroupCommand.ConfirmSpec _ -> null;
+            case GroupCommand.SetResyncPriority _, GroupCommand.ConfirmSpec _ -> null;
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,
@@ -143,6 +162,10 @@ public record AuditedChange(
                 logIndex,
                 new AuditedChange(
                         "audit_overflow", firstTimeMillis, AuditEvent.AUTOMATIC_ACTOR, "", overflow, AuditEvent.DONE));
+    }
+
+    HistoryEvent toHistoryEvent(long epoch) {
+        return new HistoryEvent(action, epoch, timeMillis, requestId, actor);
     }
 
     public AuditEvent toEvent(String groupName, long logIndex) {

@@ -119,6 +119,7 @@ public sealed interface GroupCommand {
      * Also creates a deleted group again.
      *
      * @param clearsLastWrite false only in the entries of 0.1.0 and 0.2.0
+     * @param audit null in the entries of releases up to 0.3.0
      */
     @Stored("Create")
     record Create(
@@ -126,7 +127,8 @@ public sealed interface GroupCommand {
             @Stored("epoch") long epoch,
             @Stored("takeoverId") UUID takeoverId,
             @Stored("timeMillis") long timeMillis,
-            @Stored("clearsLastWrite") boolean clearsLastWrite)
+            @Stored("clearsLastWrite") boolean clearsLastWrite,
+            @Stored("audit") @Nullable AuditedChange audit)
             implements GroupCommand {}
 
     /** {@code clearsLastWrite} is as in {@link Create}. */
@@ -279,10 +281,13 @@ public sealed interface GroupCommand {
             @Stored("request") RequestTable.Entry request,
             @Stored("backupId") String backupId) implements BackupCommand {}
 
+    /** {@code audit} is as in {@link Create}. */
     @Stored("ChangeSpec")
     record ChangeSpec(
             @Stored("spec") GroupSpec spec,
-            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
+            @Stored("timeMillis") long timeMillis,
+            @Stored("audit") @Nullable AuditedChange audit)
+            implements GroupCommand {}
 
     /** An operator has applied the present spec again, which fences the changes that were decided before it. */
     @Stored("ConfirmSpec")

@@ -85,6 +85,9 @@ public final class GroupState {
     @Stored("creations")
     private final List<HistoryEvent> creations = new ArrayList<>();
 
+    @Stored("specHistory")
+    private final SpecHistory specHistory = new SpecHistory();
+
     @Stored("chain")
     private final SnapshotChain chain = new SnapshotChain();
 
@@ -338,6 +341,10 @@ public final class GroupState {
         return unconfirmedChanges;
     }
 
+    public SpecHistory getSpecHistory() {
+        return specHistory;
+    }
+
     public List<HistoryEvent> listHistory() {
         return Stream.concat(creations.stream(), requests.listCustodyChanges().stream())
                 .sorted(Comparator.comparingLong(HistoryEvent::epoch))
@@ -453,7 +460,10 @@ public final class GroupState {
                 serverStops.removeStops(removal.instanceIds());
             }
             case GroupCommand.Create create -> {
-                creations.add(new HistoryEvent("create", create.epoch(), create.timeMillis(), "", ""));
+                creations.add(
+                        create.audit() == null
+                                ? new HistoryEvent("create", create.epoch(), create.timeMillis(), "", "")
+                                : create.audit().toHistoryEvent(create.epoch()));
                 creations
                         .subList(0, Math.max(0, creations.size() - MAX_CREATION_COUNT))
                         .clear();
@@ -496,7 +506,12 @@ public final class GroupState {
                 requests.putEntry(request);
                 paused = isPaused;
             }
-            case GroupCommand.ChangeSpec(GroupSpec spec, long timeMillis) -> chain.changeSpec(spec, timeMillis);
+            case GroupCommand.ChangeSpec change -> {
+                chain.changeSpec(change.spec(), change.timeMillis());
+                if (change.audit() != null) {
+                    specHistory.addChange(change.audit(), custody.current().epoch());
+                }
+            }
             case GroupCommand.ConfirmSpec _ -> {}
             case GroupCommand.TakeOver takeOver -> {
                 if (custody.current().isStandby()) {

@@ -23,7 +23,7 @@ final class UnguardedWritersTest {
                 new ServerSpec("a", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("a", 4096))),
                 new ServerSpec("b", 1, "qemu", Map.of(), Map.of(), List.of(new DiskSpec("b", 4096))));
         var spec = new GroupSpec("orders", 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), servers);
-        applyCommand(new GroupCommand.Create(spec, 1, new UUID(0, 1), 0, true));
+        applyCommand(new GroupCommand.Create(spec, 1, new UUID(0, 1), 0, true, null));
     }
 
     @Test

@@ -169,8 +169,8 @@ final class HistoryBuilder {
     }
 
     void logAutomaticTakeover(long epoch) {
-        custodyChanges.add(
-                new GroupHistory.Event("takeover", epoch, nowMicros / 1000, "automatic", AuditEvent.AUTOMATIC_ACTOR));
+        custodyChanges.add(new GroupHistory.Event(
+                "takeover", epoch, nowMicros / 1000, "automatic", AuditEvent.AUTOMATIC_ACTOR, ""));
     }
 
     void readClone(JobAction creation, List<CellRun> writes, int... cells) {
@@ -184,7 +184,7 @@ final class HistoryBuilder {
 
     void logCustodyChange(String region, String action, String requestId, long epoch) {
         (region.equals(NORTH) ? custodyChanges : southChanges)
-                .add(new GroupHistory.Event(action, epoch, 0, requestId, ""));
+                .add(new GroupHistory.Event(action, epoch, 0, requestId, "", ""));
     }
 
     /** Adds a resync that is done, and its backup. */
