@@ -1,3 +1,5 @@
+import { APPLY_ACTIONS } from './audit-events.js';
+
 /**
  * `released_or_standby` follows a release whose end only a takeover in the peer's history could show.
  * @typedef {Schema<'CustodyState'> | 'released_or_standby'} State
@@ -22,7 +24,7 @@
  * @property {Map<string, {state: State, epoch: number | null}>} custody of each region from this point until the next
  */
 
-/** The number of events, apart from creations, above which a region drops a group's oldest ones. */
+/** The number of events, apart from applies, above which a region drops a group's oldest ones. */
 export const MAX_EVENT_COUNT = 1000;
 
 /** @type {Record<string, State | undefined>} */
@@ -90,7 +92,7 @@ export function buildTimeline(histories, oddEpochRegion) {
 
 /** @param {RegionHistory} history */
 export function isTruncated({ events }) {
-  return events.filter((event) => event.action !== 'create').length >= MAX_EVENT_COUNT;
+  return events.filter((event) => !APPLY_ACTIONS.includes(event.action)).length >= MAX_EVENT_COUNT;
 }
 
 /**

@@ -143,6 +143,9 @@ class TlsClientsIT {
     @Order(Integer.MAX_VALUE)
     void auditTrailNamesWhoChangedCustodyAndSurvivesTheLossOfANode() throws Exception {
         CLUSTER.createGroup("ledger", NORTH, "1MiB", "data");
+        String creationId = CLUSTER.runCustodyJson("group", "history", "ledger")
+                .at("/events/0/request_id")
+                .asText();
         runChange("t1", "takeover", "ledger", "--region=south", "--force");
         String backupId = runChange("r1", "resync", "ledger", "--stand-down=north")
                 .at("/results/0/backup_id")
@@ -158,6 +161,7 @@ class TlsClientsIT {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(listEvents("--group=ledger"))
                         .containsExactlyInAnyOrder(
+                                NORTH + " local create " + creationId + " done",
                                 SOUTH + " local takeover t1 done",
                                 NORTH + " local begin_stand_down r1 started",
                                 NORTH + " local stand_down r1 done",
