@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { summarizeDetail } from '../main/model/audit-events.js';
 import { isSplit, mergeFleet, mergeGroup } from '../main/model/fleet.js';
-import { formatBytes, formatDuration } from '../main/model/format.js';
+import { formatBytes, formatDuration, formatRepair } from '../main/model/format.js';
 import { JOB_LIST_LIMIT, mergeJobLists, mergeJobs } from '../main/model/jobs.js';
 import { createPlanRow, describeWarning, findDecisionAfterTakeover } from '../main/model/plan.js';
 import { buildTimeline, MAX_EVENT_COUNT } from '../main/model/timeline.js';
@@ -308,4 +308,18 @@ test('warns of a survivor that is deleted', () => {
 
   assert.equal(describeWarning(createDecision(true)), 'Deleted in south');
   assert.equal(describeWarning(createDecision(false)), null);
+});
+
+test('formats a repair with its rate and estimate only while data arrives', () => {
+  /** @type {Schema<'RepairProgress'>} */
+  const repair = {
+    node: 'north-3',
+    phase: 'copying',
+    copied_bytes: 1024,
+    remaining_bytes: 3072,
+    bytes_per_second: 1024,
+    remaining_seconds: 3,
+  };
+  assert.match(formatRepair(repair), /^copying: 1(\.0)? KiB of 4(\.0)? KiB at 1(\.0)? KiB\/s, 3(\.0)? s left$/i);
+  assert.match(formatRepair({ ...repair, remaining_seconds: null }), /of 4(\.0)? KiB$/);
 });

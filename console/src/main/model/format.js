@@ -70,3 +70,12 @@ export function abbreviateNames(names, maxCount = 5) {
   const shownNames = names.slice(0, maxCount).join(', ');
   return names.length > maxCount ? `${shownNames} and ${formatNumber(names.length - maxCount)} more` : shownNames;
 }
+
+/** @param {Schema<'RepairProgress'>} repair */
+export function formatRepair(repair) {
+  const totalBytes = repair.copied_bytes + repair.remaining_bytes;
+  const progress = `${formatEnum(repair.phase)}: ${formatBytes(repair.copied_bytes)} of ${formatBytes(totalBytes)}`;
+  return repair.remaining_seconds === null
+    ? progress
+    : `${progress} at ${formatBytes(repair.bytes_per_second)}/s, ${formatDuration(repair.remaining_seconds)} left`;
+}

@@ -22,6 +22,7 @@ import {
   formatDivergence,
   formatDuration,
   formatEnum,
+  formatRepair,
   formatTime,
   NO_VALUE,
 } from '../model/format.js';
@@ -174,6 +175,7 @@ function SideCard({ group, region, report }) {
           Replicas: report.group.replicas
             .map((node) => (inSyncReplicas?.includes(node) ? node : `${node} (not in sync)`))
             .join(', '),
+          ...Object.fromEntries(report.repairs.map((repair) => [`Repair of ${repair.node}`, formatRepair(repair)])),
         }),
       },
     }),

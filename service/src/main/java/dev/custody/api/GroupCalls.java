@@ -136,7 +136,8 @@ final class GroupCalls {
                         List.copyOf(backupsById.values()),
                         false,
                         storedBytesById,
-                        firstPage.logIndex());
+                        firstPage.logIndex(),
+                        firstPage.repairs());
             }
             page = callGroup(
                     page.status().name(),

@@ -73,7 +73,7 @@ final class GroupRoutes {
     private GroupDetail showGroup(String groupName) {
         GroupFinder.FoundGroup group = finder.findGroup(groupName, GroupCalls.QUERY_TIMEOUT);
         if (group.status() == null) {
-            return new GroupDetail(region.getName(), describeGroup(group), null, List.of(), Map.of());
+            return new GroupDetail(region.getName(), describeGroup(group), null, List.of(), Map.of(), List.of());
         }
         GroupReply.Detail detail = calls.joinAllPages(calls.readDetail(groupName));
         return new GroupDetail(
@@ -81,7 +81,8 @@ final class GroupRoutes {
                 describeGroup(new GroupFinder.FoundGroup(group.placement(), detail.status())),
                 detail.spec(),
                 BackupFinder.describeBackups(detail, region.getName()),
-                detail.backupStoredBytes());
+                detail.backupStoredBytes(),
+                detail.repairs());
     }
 
     private GroupHistory showHistory(String groupName) {

@@ -103,7 +103,8 @@ record GroupDescriber(
                 page,
                 remaining.hasNext(),
                 storedBytes,
-                context.getCommitted().getLogIndex());
+                context.getCommitted().getLogIndex(),
+                context.getLog().listRepairs());
     }
 
     private ChangeSize addUncopiedData(ChangeSize size) {

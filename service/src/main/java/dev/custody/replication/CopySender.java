@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.Blocks;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
@@ -39,6 +40,7 @@ final class CopySender {
     private List<CopyBasis> bases = List.of();
     private int requestedChunkCount;
     private long sentChunkCount;
+    private long confirmedBytes;
     private long round = 1;
     private boolean stopped;
     private boolean failed;
@@ -54,11 +56,17 @@ final class CopySender {
         send(createOffer());
     }
 
-    void recordProgress(CopyProgress progress) {
+    /** Returns the block data that {@code progress} newly confirms. */
+    long recordProgress(CopyProgress progress) {
         if (permit == null && primary.canStartExport() && !primary.mayReachBasisSoon(progress.bases())) {
             bases = progress.bases();
             permit = context.exportPermits().requestPermit(this::getPriority, this::startExport);
         }
+        long byteCount = unconfirmedChunks.stream()
+                .filter(message -> message.chunk().sequenceNumber() < progress.writtenChunkCount())
+                .mapToLong(message -> (long) message.chunk().blocks().getDataBlockCount() * Blocks.BLOCK_BYTES)
+                .sum();
+        confirmedBytes += byteCount;
         boolean hasAdvanced =
                 unconfirmedChunks.removeIf(message -> message.chunk().sequenceNumber() < progress.writtenChunkCount());
         if (progress.lossRound() == round) {
@@ -69,6 +77,15 @@ final class CopySender {
             lastSendTick = context.getTickCount();
             fillWindow();
         }
+        return byteCount;
+    }
+
+    boolean hasStarted() {
+        return export != null;
+    }
+
+    long estimateRemainingBytes() {
+        return Math.max(0, plan.byteCount() - confirmedBytes);
     }
 
     /** Chunks are resent only if a probe shows a loss. On a slow connection, repetitions would queue up without limit. */

@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.NodeId;
+import dev.custody.model.RepairProgress;
 import dev.custody.replication.PayloadTracker.Delivery;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
@@ -33,6 +34,7 @@ final class FollowerProgress {
     private final long startTick;
     private final PayloadTracker payloads;
     private final CatchUpPacer pacer = new CatchUpPacer();
+    private final RepairMeter meter;
     private long sessionId;
     private @Nullable LogSender logSender;
     private @Nullable CopySender copySender;
@@ -60,6 +62,7 @@ final class FollowerProgress {
         this.node = node;
         store = primary.getCopy().getStore();
         log = store.getLog();
+        meter = new RepairMeter(context.loop());
         startTick = context.getTickCount();
         payloads = new PayloadTracker(context, node);
         startLogSession(log.getLastIndex());
@@ -121,6 +124,23 @@ final class FollowerProgress {
         return logSender != null && logSender.hasReachedEnd();
     }
 
+    RepairProgress describeRepair() {
+        long remainingBytes = needsCopy() ? estimateCopyBytes() : log.estimateBytes(getHeldIndex(), log.getLastIndex());
+        return meter.describeProgress(
+                node.name(),
+                findRepairPhase(),
+                copySender == null ? remainingBytes : copySender.estimateRemainingBytes());
+    }
+
+    private RepairProgress.Phase findRepairPhase() {
+        if (nextDiscardTick != NOT_WAITING) {
+            return RepairProgress.Phase.WAITING_FOR_SPACE;
+        } else if (copySender != null && copySender.hasStarted()) {
+            return RepairProgress.Phase.COPYING;
+        }
+        return getMatchIndex() > 0 ? RepairProgress.Phase.CATCHING_UP : RepairProgress.Phase.QUEUED;
+    }
+
     long computeMaxCommitIndex() {
         return isNearlyCaughtUp() ? getMatchIndex() : pacer.computeMaxCommitIndex();
     }
@@ -143,9 +163,13 @@ final class FollowerProgress {
         } else if (message instanceof AppendAck ack && logSender != null) {
             damaged |= ack.damaged();
             syncMillis = ack.syncMillis();
+            long previousIndex = getMatchIndex();
             logSender.recordAck(ack);
+            if (previousIndex > 0 && !primary.isRequired(node)) {
+                meter.addBytes(log.estimateBytes(previousIndex, getMatchIndex()));
+            }
         } else if (message instanceof CopyProgress progress && copySender != null) {
-            copySender.recordProgress(progress);
+            meter.addBytes(copySender.recordProgress(progress));
         }
     }
 
@@ -281,6 +305,7 @@ final class FollowerProgress {
         boolean skipsDamage = isEmpty() && primary.getFollowers().isEveryMemberDamaged();
         var plan = new CopySender.Plan(sessionId, estimateCopyBytes(), canSendChanges(), skipsDamage);
         close();
+        meter.startCopy(stagedBytes);
         copySender = new CopySender(context, primary, node, plan);
     }
 

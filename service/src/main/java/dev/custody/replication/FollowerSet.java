@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RepairProgress;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -153,6 +154,13 @@ final class FollowerSet {
                         primary.getGroupId(),
                         node.name(),
                         primary.getCopy().getStore().estimateCopyBytes()))
+                .toList();
+    }
+
+    List<RepairProgress> listRepairs() {
+        return followers.values().stream()
+                .filter(follower -> !isRequired(follower.getNode()))
+                .map(FollowerProgress::describeRepair)
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RepairProgress;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.CopyBasis;
@@ -113,6 +114,11 @@ final class Primary implements Role, ReplicatedLog {
     @Override
     public List<String> listSuccessorNodes() {
         return Placements.listNames(followers.listSuccessors());
+    }
+
+    @Override
+    public List<RepairProgress> listRepairs() {
+        return followers.listRepairs();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.RepairProgress;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.LogEntry;
 import java.util.List;
@@ -49,6 +50,9 @@ public interface ReplicatedLog {
 
     /** Lists the live, undamaged in-sync followers, which can take the primary role. */
     List<String> listSuccessorNodes();
+
+    /** Lists the repairs of the running replicas that are not in sync. */
+    List<RepairProgress> listRepairs();
 
     /** Moves the primary role to one of {@code nodeNames} as soon as one can take it. An empty list cancels the request. */
     void requestHandover(List<String> nodeNames);

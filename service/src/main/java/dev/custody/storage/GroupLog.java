@@ -26,6 +26,9 @@ public interface GroupLog {
     /** Returns consecutive entries from {@code firstIndex}: at least one, and no more once maxBytes is reached. */
     List<LogEntry> readEntries(long firstIndex, int maxBytes);
 
+    /** Estimates the size of the retained entries after {@code previousIndex} up to {@code lastIndex}, without any I/O. */
+    long estimateBytes(long previousIndex, long lastIndex);
+
     /** Returns whether the entry has been applied and moved out of the shared log, so that reading it may be slow. */
     boolean isArchived(long index);
 

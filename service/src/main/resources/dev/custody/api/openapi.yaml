@@ -840,6 +840,10 @@ components:
           description: For each backup ID, the part of stored_bytes that is kept for it. Backups can share blocks
           type: object
           additionalProperties: {type: integer, format: int64}
+        repairs:
+          description: One for each running replica that is not in sync. Empty while the group is unavailable
+          type: array
+          items: {$ref: '#/components/schemas/RepairProgress'}
     GroupDiff:
       type: object
       properties:
@@ -1008,6 +1012,18 @@ components:
         deleted:
           description: This side holds a deletion, and has no disks. If it survives a resync, the group is deleted in both regions
           type: [boolean, 'null']
+    RepairProgress:
+      type: object
+      properties:
+        node: {type: string}
+        phase: {$ref: '#/components/schemas/RepairProgress.Phase'}
+        copied_bytes: {type: integer, format: int64}
+        remaining_bytes: {description: 'An estimate, without future writes', type: integer, format: int64}
+        bytes_per_second: {description: The mean of the last 10 s, type: integer, format: int64}
+        remaining_seconds: {description: Null while nothing arrives, type: [number, 'null']}
+    RepairProgress.Phase:
+      type: string
+      enum: [waiting_for_space, queued, copying, catching_up]
     PeerBranchStatus:
       description: How much of each side of a split the other region holds. The sizes are upper bounds
       type: object

@@ -149,7 +149,8 @@ final class FakeRegion implements Region, GroupClient {
                 group.backups.subList(startIndex, endIndex),
                 endIndex < group.backups.size(),
                 Map.of(),
-                LOG_INDEX);
+                LOG_INDEX,
+                List.of());
     }
 
     private GroupReply answerRequest(Group group, GroupRequest<?> request) {

@@ -286,6 +286,7 @@ public final class InMemoryGroup {
                 null,
                 0,
                 0);
-        return new GroupReply.Detail(status, spec, List.of(), List.of(), List.of(backup), false, Map.of(), 0);
+        return new GroupReply.Detail(
+                status, spec, List.of(), List.of(), List.of(backup), false, Map.of(), 0, List.of());
     }
 }

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest extends GroupFixture {
     private static final ByteBuffer UNREADABLE = ByteBuffer.allocate(0);
@@ -106,6 +107,19 @@ class RepairTest extends GroupFixture {
                 recorder.listMessages(CopyChunk.class).stream()
                         .filter(message -> message.chunk().last())
                         .count());
+    }
+
+    @Test
+    @ExpectedToFail(value = "damage to an index rebuilds the whole replica", withExceptions = AssertionError.class)
+    void damagedIndexCostsNoFullCopy() {
+        damageIndexes("n3");
+        var recorder = new MessageRecorder(region.getFabric());
+        startNodes("n1", "n2", "n3");
+        runForSeconds(30);
+
+        assertTrue(recorder.listMessages(CopyChunk.class).stream()
+                .noneMatch(
+                        message -> message.header() != null && message.header().basis() == null));
     }
 
     @Test

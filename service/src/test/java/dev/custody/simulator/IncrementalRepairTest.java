@@ -5,12 +5,15 @@ import static dev.custody.model.Blocks.END_ADDRESS;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
+import dev.custody.model.RepairProgress;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class IncrementalRepairTest {
     private static final int DISK_BYTES = 2 << 20;
     private static final int CHANGED_BYTES = 64 << 10;
+    private static final long PATH_BYTES_PER_SECOND = 80_000;
     private static final UUID GROUP_ID = Names.deriveGroupId(GROUP_NAME);
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -126,6 +131,31 @@ final class IncrementalRepairTest {
         assertThat(fullCopyCount).isEqualTo(isRebuilding ? 1 : 0);
     }
 
+    @Test
+    void reportsBytesRateAndEstimateOfResumedRebuild() {
+        startSlowRebuild();
+        awaitCopiedBytes(DISK_BYTES / 4);
+        interruptRepair(Interruption.TARGET_RESTART);
+        awaitCopiedBytes(DISK_BYTES / 2);
+
+        assertThat(listRepairs()).singleElement().satisfies(repair -> {
+            assertThat(repair.node()).isEqualTo(target.getName());
+            assertThat(repair.phase()).isEqualTo(RepairProgress.Phase.COPYING);
+            assertThat(repair.copiedBytes()).isCloseTo(DISK_BYTES / 2, withinPercentage(10));
+            assertThat(repair.remainingBytes()).isBetween(DISK_BYTES / 3L, (long) DISK_BYTES);
+            assertThat(repair.bytesPerSecond()).isCloseTo(PATH_BYTES_PER_SECOND, withinPercentage(25));
+            assertThat(repair.remainingSeconds()).isBetween(8.0, 30.0);
+        });
+        awaitEqualReplicas();
+        assertThat(listRepairs()).isEmpty();
+    }
+
+    private List<RepairProgress> listRepairs() {
+        return pair.north
+                .awaitReply(GROUP_NAME, new GroupRequest.GetDetail(null))
+                .repairs();
+    }
+
     private void startSlowRebuild() {
         target.crash();
         target.wipeDisk();
@@ -133,7 +163,7 @@ final class IncrementalRepairTest {
         pair.north
                 .region()
                 .getNetwork()
-                .setInboundQueue(target.getName(), new NetworkFabric.InboundQueue(80_000, false));
+                .setInboundQueue(target.getName(), new NetworkFabric.InboundQueue(PATH_BYTES_PER_SECOND, false));
     }
 
     private void interruptRepair(Interruption interruption) {

@@ -18,6 +18,7 @@ import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.PeerBranchStatus;
+import dev.custody.model.RepairProgress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -36,6 +37,7 @@ final class GroupShowCommand extends ClusterCommand {
             @Nullable GroupSpec spec,
             List<MergedBackup> backups,
             Map<String, Map<String, Long>> backupStoredBytes,
+            Map<String, List<RepairProgress>> repairs,
             @JsonUnwrapped AttachmentReport attachments) {}
 
     @Mixin
@@ -61,6 +63,8 @@ final class GroupShowCommand extends ClusterCommand {
         details.responses()
                 .forEach((regionName, detail) -> backupStoredBytes.put(regionName, detail.backupStoredBytes()));
         MergedGroup group = MergedGroup.mergeViews(groupReference.name, views);
+        Map<String, List<RepairProgress>> repairs = new LinkedHashMap<>();
+        details.responses().forEach((regionName, detail) -> repairs.put(regionName, detail.repairs()));
         Document document = new Document(
                 group,
                 findNewestSpec(details.responses().values()),
@@ -68,6 +72,7 @@ final class GroupShowCommand extends ClusterCommand {
                         .flatMap(detail -> detail.backups().stream())
                         .toList()),
                 backupStoredBytes,
+                repairs,
                 listAttachments(cluster, details, group));
         output.printResult(document, () -> formatText(document, details.responses()));
         return ExitCode.DONE;
@@ -117,6 +122,11 @@ final class GroupShowCommand extends ClusterCommand {
                 summary.formatRows(),
                 formatRegions(details)
                         + ServerProblem.formatProblems(ServerProblem.listProblems(List.of(document.group())))));
+        List<RepairProgress> repairs =
+                document.repairs().values().stream().flatMap(List::stream).toList();
+        if (!repairs.isEmpty()) {
+            sections.add(formatRepairs(repairs));
+        }
         if (spec != null) {
             sections.add(formatDisks(spec));
         }
@@ -160,6 +170,20 @@ final class GroupShowCommand extends ClusterCommand {
         addRow(table, "Primary", details, detail -> detail.group().primary());
         addRow(table, "Replicas", details, detail -> formatList(detail.group().replicas()));
         addRow(table, "In sync", details, detail -> formatList(detail.group().inSyncReplicas()));
+        return table.formatRows();
+    }
+
+    private static String formatRepairs(List<RepairProgress> repairs) {
+        Table table = new Table("REPAIR OF", "PHASE", "COPIED", "REMAINING", "RATE", "TIME LEFT");
+        for (RepairProgress repair : repairs) {
+            table.addRow(
+                    repair.node(),
+                    formatEnum(repair.phase()),
+                    formatBytes(repair.copiedBytes()),
+                    formatBytes(repair.remainingBytes()),
+                    formatBytes(repair.bytesPerSecond()) + "/s",
+                    repair.remainingSeconds() == null ? null : Formats.formatDuration(repair.remainingSeconds()));
+        }
         return table.formatRows();
     }
 

@@ -199,7 +199,7 @@ final class PlanCommandsTest {
                 .contains(expectedWarning);
         var deletedView = createView("gone", ACTIVE, 2, SPLIT, 1.0, 4096, true);
         cluster.south.setHandler(
-                "/v1/groups/gone", _ -> new GroupDetail("south", deletedView, null, List.of(), Map.of()));
+                "/v1/groups/gone", _ -> new GroupDetail("south", deletedView, null, List.of(), Map.of(), List.of()));
         cluster.north.setHandler("/v1/groups/gone", _ -> new ApiError(ApiError.Code.UNKNOWN_GROUP, "no group"));
         cluster.south.setHandler("/v1/attachments", _ -> new AttachmentList("south", List.of(), List.of()));
         assertThat(cluster.runCommand("group show gone").stdout()).contains("active, deleted");

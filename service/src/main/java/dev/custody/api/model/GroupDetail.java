@@ -1,6 +1,7 @@
 package dev.custody.api.model;
 
 import dev.custody.model.GroupSpec;
+import dev.custody.model.RepairProgress;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,4 +17,5 @@ public record GroupDetail(
         GroupView group,
         @Nullable GroupSpec spec,
         List<BackupView> backups,
-        Map<String, Long> backupStoredBytes) {}
+        Map<String, Long> backupStoredBytes,
+        List<RepairProgress> repairs) {}

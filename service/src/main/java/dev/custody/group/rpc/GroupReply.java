@@ -11,6 +11,7 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
+import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
@@ -93,7 +94,8 @@ public sealed interface GroupReply {
             @Wire(4) List<Backup> backups,
             @Wire(5) boolean hasMoreBackups,
             @Wire(6) Map<String, Long> backupStoredBytes,
-            @Wire(7) long logIndex)
+            @Wire(7) long logIndex,
+            @Wire(20) List<RepairProgress> repairs)
             implements GroupReply {}
 
     /**

@@ -296,8 +296,9 @@ final class DiskGroupLog implements GroupLog {
         return retainedIndex != NO_RETENTION;
     }
 
-    long estimateAppliedBytesSince(long index) {
-        return locations.estimateBytes(index, group.getAppliedIndex());
+    @Override
+    public long estimateBytes(long previousIndex, long endIndex) {
+        return locations.estimateBytes(previousIndex, endIndex);
     }
 
     boolean hasArchivedAppliedEntries() {

@@ -161,7 +161,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
 
     @Override
     public long estimateAvoidableLogBytes(long index) {
-        long logBytes = log.estimateAppliedBytesSince(index);
+        long logBytes = log.estimateBytes(index, appliedIndex);
         // A copy also costs its receiver a checkpoint.
         return changes.isTrackedSince(index)
                         && logBytes
