@@ -54,3 +54,9 @@ keep a client attached across the deletion, and require the refusal. Directed te
 
 Five directed tests wrote to `GROUP/DISK` after a replacement while their own earlier connection was open, which is now refused. `BranchSpaceTest`, `LostBackupBlockTest`, `PeerBranchTest` and
 `SecondSplitTest` close that connection, and `RestoreTest` clears it. None of their assertions changed.
+
+`CrashedResyncIT` and `FlappingLinkIT` kill gateways under writers on `GROUP/DISK` and then fail back, so they now clear the entries before they write again.
+`FlappingLinkIT` leaves those events out of its list of issued epochs, as it does stand-downs.
+
+At first the simulator's stale write occurred in only 11 of 150 seeds, because random steps seldom fail back while one client lives. The client now attaches
+before the first stand-down, and half of the seeds begin with a takeover. That gives 108 of about 180 runs, and a refused reuse of a name in 26.

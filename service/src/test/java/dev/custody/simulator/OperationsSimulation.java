@@ -70,10 +70,10 @@ final class OperationsSimulation implements SeededRun {
 
     @Override
     public void run() {
-        createGroupWithBackup();
         List<StaleClient> staleClients = sites.stream()
                 .flatMap(site -> site.clients().keySet().stream().map(groupName -> new StaleClient(site, groupName)))
                 .toList();
+        createGroupWithBackup();
         Administrator administrator = runRandomOperations();
         staleClients.forEach(StaleClient::stopClient);
         settleJobs();
@@ -167,6 +167,10 @@ final class OperationsSimulation implements SeededRun {
         var administrator = new Administrator(deployment, MIRRORED_NAMES);
         administrator.start();
         RandomOperations operations = createOperations();
+        if (random.nextBoolean()) {
+            // North's client is stale since the first stand-down. Random steps seldom fail back before it stops.
+            deployment.north.operator().submitJob(JobAction.TAKEOVER, true, deployment.north.awaitStatus(GROUP_NAME));
+        }
         for (int remaining = 20 + random.nextInt(50); remaining > 0; remaining--) {
             operations.runStep();
             deployment.runUpTo(random.nextBoolean() ? 100 : 2_500);

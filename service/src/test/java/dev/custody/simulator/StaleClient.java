@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  */
 final class StaleClient {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    private static final Duration MAX_IDLE_DURATION = Duration.ofSeconds(20);
+    private static final Duration MIN_ATTACHED_DURATION = Duration.ofSeconds(10);
     private static final Duration MAX_ATTACHED_DURATION = Duration.ofSeconds(60);
 
     private final Site site;
@@ -38,7 +38,7 @@ final class StaleClient {
         this.site = site;
         this.scheduler = site.scheduler();
         this.groupName = groupName;
-        scheduler.schedule(scheduler.drawDuration(Duration.ZERO, MAX_IDLE_DURATION), this::pollGroup);
+        pollGroup();
     }
 
     boolean hasRefusedWrite() {
@@ -133,7 +133,9 @@ final class StaleClient {
         private final SimulatedNode.NodeProcess gateway =
                 site.region().chooseNode().getProcess();
         private final long endMillis = scheduler.getTimeMillis()
-                + scheduler.drawDuration(Duration.ZERO, MAX_ATTACHED_DURATION).toMillis();
+                + scheduler
+                        .drawDuration(MIN_ATTACHED_DURATION, MAX_ATTACHED_DURATION)
+                        .toMillis();
         private final List<Job> clearingJobsBeforeAttach = listClearingJobs();
         private Detail afterAttach;
         private DiskHandle handle;

@@ -136,6 +136,9 @@ class FlappingLinkIT {
             scenario.getLocalCluster().startNode(victim);
         });
         Scenario.runForEach(REGIONS, region -> Scenario.runForEach(groups, group -> group.recordTakeover(region)));
+        // A loser's writers have stopped, but those whose gateway was killed could not send DISC.
+        Scenario.runForEach(
+                REGIONS, region -> scenario.runUntilDone(region, JobAction.CLEAR_ATTACHMENTS, groupNames, false));
         REGIONS.forEach(this::startLoads);
         loads.values().forEach(WriteLoad::waitForWrites);
     }
@@ -229,7 +232,8 @@ class FlappingLinkIT {
                         scenario.getApi(region).findHistory(name).orElseThrow().events();
                 assertThat(events).extracting(GroupHistory.Event::requestId).doesNotHaveDuplicates();
                 List<Long> epochs = events.stream()
-                        .filter(event -> !event.action().equals("stand_down"))
+                        .filter(event ->
+                                !List.of("stand_down", "clear_attachments").contains(event.action()))
                         .map(GroupHistory.Event::epoch)
                         .toList();
                 assertThat(epochs).as("epochs of %s in %s", name, region).isSorted();
