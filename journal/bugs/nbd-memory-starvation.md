@@ -29,3 +29,4 @@
   as long as the stall lasts, which is worse. Avoiding that needs the age of every holder and a timeout of the priority, and the waiter's own group may be held.
 - **Tests.** `MemoryBudgetTest`: `servesALargeRequestBeforeAnotherClientRefillsItsQueue`, `leavesSixMebibytesBesideFourStalledGroupsWithManyConnections`;
   `keepsHalfOfTheFreeMemoryUntilAdmittedRequestsAreOverdue`; `HeldGroupsTest`; `StrictPolicyTest.admitsReadsButNoWritesWhileHeld`.
+- **Superseded.** [Write credit](../write-credit.md) replaced this budget, and removed both the limit and the open case.

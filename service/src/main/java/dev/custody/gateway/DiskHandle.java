@@ -6,6 +6,7 @@ import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.rpc.WritePayload;
 import dev.custody.model.Blocks;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +101,12 @@ public final class DiskHandle {
 
     /** Takes ownership of {@code data}. */
     public void writeData(long offset, byte[] data, Consumer<@Nullable DiskError> callback) {
-        submitWrite(new PendingWrite(this, offset, data.length, data, callback));
+        writePayload(offset, WritePayload.wrapData(data), callback);
+    }
+
+    /** {@code payload} must stay usable until {@code callback} runs. */
+    public void writePayload(long offset, WritePayload payload, Consumer<@Nullable DiskError> callback) {
+        submitWrite(new PendingWrite(this, offset, payload.getLength(), payload, callback));
     }
 
     public void writeZeroes(long offset, long length, Consumer<@Nullable DiskError> callback) {

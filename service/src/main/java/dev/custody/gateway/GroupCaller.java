@@ -3,12 +3,14 @@ package dev.custody.gateway;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.rpc.WritePayload;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls one group. Each callback runs as a task of its own: never inside the caller, and never inside a future, which
@@ -35,14 +37,29 @@ record GroupCaller(EventLoop loop, GroupClient client, UUID groupId) {
     }
 
     <R extends GroupReply> Call callUntilAnswered(GroupRequest<R> request, Consumer<R> onReply) {
-        return callWithTimeout(request, DISK_REQUEST_TIMEOUT, onReply, () -> {
-            throw new IllegalStateException("groupId=%s: timeout=%s expired".formatted(groupId, DISK_REQUEST_TIMEOUT));
-        });
+        return callWithTimeout(request, DISK_REQUEST_TIMEOUT, onReply, this::throwTimeout);
+    }
+
+    /** A null {@code payload} writes zeroes. */
+    Call writeUntilAnswered(
+            GroupRequest.Write header, @Nullable WritePayload payload, Consumer<GroupReply.Written> onReply) {
+        return payload == null
+                ? callUntilAnswered(header, onReply)
+                : awaitReply(
+                        client.callWrite(groupId, header, payload, DISK_REQUEST_TIMEOUT), onReply, this::throwTimeout);
     }
 
     <R extends GroupReply> Call callWithTimeout(
             GroupRequest<R> request, Duration timeout, Consumer<R> onReply, Runnable onTimeout) {
-        CompletableFuture<R> future = client.call(groupId, request, timeout);
+        return awaitReply(client.call(groupId, request, timeout), onReply, onTimeout);
+    }
+
+    private void throwTimeout() {
+        throw new IllegalStateException("groupId=%s: timeout=%s expired".formatted(groupId, DISK_REQUEST_TIMEOUT));
+    }
+
+    private <R extends GroupReply> Call awaitReply(
+            CompletableFuture<R> future, Consumer<R> onReply, Runnable onTimeout) {
         var call = new Call(future);
         future.whenComplete((reply, failure) -> loop.execute(() -> {
             if (call.cancelled) {

@@ -61,8 +61,9 @@ final class WriterSession {
     void sendWrite(PendingWrite write) {
         long sequence = nextSequence++;
         var request = new GroupRequest.Write(
-                write.handle().getAttachment(), getId(), sequence, write.offset(), write.length(), write.data());
-        GroupCaller.Call call = group.callUntilAnswered(request, reply -> handleReply(sequence, write, reply.error()));
+                write.handle().getAttachment(), getId(), sequence, write.offset(), write.length(), null);
+        GroupCaller.Call call =
+                group.writeUntilAnswered(request, write.data(), reply -> handleReply(sequence, write, reply.error()));
         sentWrites.put(sequence, new SentWrite(write, call));
     }
 

@@ -20,8 +20,9 @@ import dev.custody.group.command.UnmanagedClientCheck;
 import dev.custody.group.delta.StallDetector;
 import dev.custody.group.io.DiskReader;
 import dev.custody.group.io.DiskWriter;
-import dev.custody.group.io.ReadQueue;
-import dev.custody.group.io.WriteBudget;
+import dev.custody.group.io.ReadCredits;
+import dev.custody.group.io.UncommittedWrites;
+import dev.custody.group.io.WriteCredits;
 import dev.custody.group.io.WriterRegistration;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.LagControl;
@@ -54,18 +55,22 @@ import java.util.function.Supplier;
 
 /** A group's primary for one term: routes requests, peer messages, commits and time to its parts. */
 final class GroupPrimary implements PrimaryTicker.Primary {
-    /** Reads up to this length bypass the {@link ReadQueue}, so that they do not wait for large ones. */
+    /** Reads up to this length need no {@link ReadCredits}, so that they do not wait for large ones. */
     private static final int MAX_SMALL_READ_BYTES = 32 << 10;
 
     /** A clone's unanswered read stops counting after this time, because its origin may be stalled. */
     private static final Duration CLONE_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A clone repeats its read of a backup after a timeout, so an older one may have no caller. Any other caller resends it. */
+    private static final long MAX_BACKUP_READ_WAIT_MILLIS = 5_000;
 
     private final PrimaryContext context;
     private final ShardServices shard;
     private final DiskReader reader;
     private final DiskWriter writer;
     private final WriterRegistration registration;
-    private final WriteBudget.Account writeAccount;
+    private final WriteCredits writeCredits;
+    private final UncommittedWrites uncommittedWrites;
     private final GroupMirror mirror;
     private final LagControl lag;
     private final ServerControl servers;
@@ -94,7 +99,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.context = context;
         this.shard = shard;
         var otherGroups = new OtherGroups(context, shard.groups());
-        this.writeAccount = shard.writeBudget().openAccount();
+        this.uncommittedWrites = new UncommittedWrites(context, shard.store());
         this.reader = new DiskReader(context);
         this.registration = new WriterRegistration(context, reader);
         this.servers = new ServerControl(context, shard.context().servers());
@@ -132,7 +137,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
         this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
-        this.writer = new DiskWriter(context, lag, cloneRequests, writeAccount);
+        this.writeCredits = new WriteCredits(context, lag, shard.context().regionNetwork(), shard.writeMemory());
+        this.writer = new DiskWriter(context, lag, cloneRequests, writeCredits, uncommittedWrites);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
         this.backupExpiry = new BackupExpiry(context);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
@@ -158,6 +164,16 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         return mirror.getLinkHandover().hasEqualLink(nodeName);
     }
 
+    void handleWriteOffer(NodeId caller, GroupMessage.WriteOffer offer) {
+        if (!runningCalls.containsWrite(caller, offer.callId())) {
+            writeCredits.handleOffer(caller.name(), offer);
+        }
+    }
+
+    void handleCreditReturn(GroupMessage.WriteOffer offer) {
+        writeCredits.handleReturn(offer);
+    }
+
     void handleCall(NodeId caller, Call call) {
         if (!runningCalls.addCall(caller, call)) {
             return;
@@ -165,10 +181,15 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         // The callbacks must not retain a write's data, because its acknowledgement can be held after the commit.
         Call header = removeWriteData(call);
         Consumer<GroupMessage> finish = message -> {
-            runningCalls.removeCall(caller, header);
             shard.context().regionNetwork().send(caller.name(), message);
+            if (isLargeRead(header.request()) && !message.getFlow().isControl()) {
+                // Until the data has left, a resent call must not have it read and sent again.
+                runAfterSend(caller, () -> runningCalls.removeCall(caller, header));
+            } else {
+                runningCalls.removeCall(caller, header);
+            }
         };
-        Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(header.callId()));
+        Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(header.groupId(), header.callId()));
         if (runningCalls.exceedsLimit(call.request())) {
             retryLater.run();
             return;
@@ -180,7 +201,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 finish.accept(new GroupMessage.Response(header.groupId(), header.callId(), reply));
             }
         };
-        if (call.request() instanceof GroupRequest.Read read && read.length() > MAX_SMALL_READ_BYTES) {
+        if (call.request() instanceof GroupRequest.Read read && isLargeRead(read)) {
             context.getLog().runUnderLease(() -> {
                 if (mayReadOrigin(read)) {
                     queueCloneRead(caller, read, respond, retryLater);
@@ -197,12 +218,13 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     }
 
     private static Call removeWriteData(Call call) {
-        if (!(call.request() instanceof GroupRequest.Write write)) {
-            return call;
-        }
-        var request = new GroupRequest.Write(
-                write.attachment(), write.sessionId(), write.sequence(), write.offset(), write.length(), null);
-        return new Call(call.groupId(), call.callId(), request);
+        return call.request() instanceof GroupRequest.Write write
+                ? new Call(call.groupId(), call.callId(), write.withData(null))
+                : call;
+    }
+
+    private static boolean isLargeRead(GroupRequest<?> request) {
+        return request instanceof GroupRequest.Read read && read.length() > MAX_SMALL_READ_BYTES;
     }
 
     private boolean mayReadOrigin(GroupRequest.Read read) {
@@ -212,23 +234,29 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     /** The lease has been checked, so the reservation waits only for the disk and the caller's connection. */
     private void queueLocalRead(
             NodeId caller, GroupRequest.Read read, Consumer<GroupReply> respond, Runnable retryLater) {
-        Consumer<ReadQueue.Reservation> start = reservation -> {
-            if (context.isStopped() || mayReadOrigin(read)) {
-                reservation.releaseBytes();
+        long arrivalMillis = context.getLoop().getMonotonicMillis();
+        Consumer<Runnable> start = releaseMemory -> {
+            boolean mayBeAbandoned = read.attachment().backupId() != null
+                    && context.getLoop().getMonotonicMillis() - arrivalMillis > MAX_BACKUP_READ_WAIT_MILLIS;
+            if (context.isStopped()
+                    || mayReadOrigin(read)
+                    || mayBeAbandoned
+                    || !shard.context().regionNetwork().hasRoute(caller.name())) {
+                releaseMemory.run();
                 retryLater.run();
             } else {
-                reader.read(read, respond.andThen(_ -> releaseAfterSend(caller, reservation)));
+                reader.read(read, respond.andThen(_ -> runAfterSend(caller, releaseMemory)));
             }
         };
-        shard.localReads().submitRead(caller.name(), read.length(), start, retryLater);
+        shard.localReads().submitRead(caller.name(), getClientFlow(), read.length(), start);
     }
 
     /** These reads wait for local reads of their origins, so sharing a queue with those would deadlock. */
     private void queueCloneRead(
             NodeId caller, GroupRequest.Read read, Consumer<GroupReply> respond, Runnable retryLater) {
-        Consumer<ReadQueue.Reservation> start = reservation -> {
+        Consumer<Runnable> start = releaseMemory -> {
             Runnable releaseAndRetry = () -> {
-                reservation.releaseBytes();
+                releaseMemory.run();
                 retryLater.run();
             };
             if (context.isStopped()) {
@@ -238,26 +266,25 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             var isAnswered = new AtomicBoolean();
             shard.context().loop().schedule(CLONE_RESERVATION_TIMEOUT, () -> {
                 if (!isAnswered.get()) {
-                    reservation.releaseBytes();
+                    releaseMemory.run();
                 }
             });
             Consumer<GroupReply> respondAndRelease = reply -> {
                 isAnswered.set(true);
                 respond.accept(reply);
-                releaseAfterSend(caller, reservation);
+                runAfterSend(caller, releaseMemory);
             };
             cloneRequests.handleRequest(read, respondAndRelease, releaseAndRetry);
         };
-        shard.cloneReads().submitRead(caller.name(), read.length(), start, retryLater);
+        shard.cloneReads().submitRead(caller.name(), getClientFlow(), read.length(), start);
     }
 
-    private void releaseAfterSend(NodeId caller, ReadQueue.Reservation reservation) {
-        shard.context()
-                .regionNetwork()
-                .runAfterSent(
-                        caller.name(),
-                        new Flow(TrafficClass.FOREGROUND, context.getGroupId()),
-                        reservation::releaseBytes);
+    private void runAfterSend(NodeId caller, Runnable task) {
+        shard.context().regionNetwork().runAfterSent(caller.name(), getClientFlow(), task);
+    }
+
+    private Flow getClientFlow() {
+        return new Flow(TrafficClass.FOREGROUND, context.getGroupId());
     }
 
     private void routeRequest(GroupRequest<?> request, Consumer<GroupReply> respond, Runnable retryLater) {
@@ -327,7 +354,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     /** Called inside replication's apply, so it only notes the commit; the reaction runs as a task of its own. */
     void handleCommit(GroupCommand command) {
         if (command instanceof GroupCommand.WriteBlocks) {
-            writer.handleWriteCommit();
+            uncommittedWrites.handleCommit();
             divergence.handleWriteCommit();
 
             return;
@@ -399,7 +426,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         shard.ticker().removePrimary(this);
         shard.reservations().cancelQueries(context.getGroupId());
         context.stop();
-        writeAccount.closeAccount();
+        writeCredits.endAllGrants();
         mirror.stop();
         servers.stop();
         audit.stop();

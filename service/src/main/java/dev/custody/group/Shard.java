@@ -3,8 +3,8 @@ package dev.custody.group;
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
-import dev.custody.group.io.ReadQueue;
-import dev.custody.group.io.WriteBudget;
+import dev.custody.group.io.ReadCredits;
+import dev.custody.group.io.WriteCredits;
 import dev.custody.group.peer.OutageMonitor;
 import dev.custody.group.peer.PathMessage;
 import dev.custody.group.peer.PathMonitor;
@@ -69,9 +69,9 @@ public final class Shard {
                 new WriteAdmission(context.loop(), store, transfers.getWaitTimes()),
                 deferredTasks,
                 new ScanQueue(context.loop(), store),
-                new ReadQueue(context.loop()),
-                new ReadQueue(context.loop()),
-                new WriteBudget(),
+                new ReadCredits(context.loop()),
+                new ReadCredits(context.loop()),
+                WriteCredits.createPool(context.loop()),
                 reservations,
                 SpaceReservations.createLocks(
                         context.loop(), context.regionNetwork(), branchLoad.getReserveLockCount()),
@@ -136,6 +136,9 @@ public final class Shard {
                 services.deferredTasks().addTask(Priority.HIGH, () -> handleCall(sender, call));
             case GroupMessage.Response response -> client.handleResponse(response);
             case GroupMessage.RetryLater retry -> client.handleRetryLater(retry);
+            case GroupMessage.WriteOffer offer -> handleWriteOffer(sender, offer);
+            case GroupMessage.WriteGrant grant -> client.handleGrant(sender.name(), grant.offer());
+            case GroupMessage.CreditReturn credit -> handleCreditReturn(credit.offer());
             case GroupMessage.ClientsQuery query -> services.attachments().answerQuery(sender.name(), query);
             case GroupMessage.ClientsAnswer answer -> services.attachments().handleAnswer(sender.name(), answer);
             case GroupMessage.RelayedChunk relayed -> {
@@ -160,7 +163,23 @@ public final class Shard {
         if (primary != null) {
             primary.handleCall(sender, call);
         } else {
-            context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(call.callId()));
+            context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(call.groupId(), call.callId()));
+        }
+    }
+
+    private void handleWriteOffer(NodeId sender, GroupMessage.WriteOffer offer) {
+        GroupPrimary primary = services.primaries().get(offer.groupId());
+        if (primary != null) {
+            primary.handleWriteOffer(sender, offer);
+        } else {
+            context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(offer.groupId(), offer.callId()));
+        }
+    }
+
+    private void handleCreditReturn(GroupMessage.WriteOffer offer) {
+        GroupPrimary primary = services.primaries().get(offer.groupId());
+        if (primary != null) {
+            primary.handleCreditReturn(offer);
         }
     }
 

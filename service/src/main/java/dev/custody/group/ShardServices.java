@@ -1,8 +1,7 @@
 package dev.custody.group;
 
 import dev.custody.group.delta.TransferScheduler;
-import dev.custody.group.io.ReadQueue;
-import dev.custody.group.io.WriteBudget;
+import dev.custody.group.io.ReadCredits;
 import dev.custody.group.peer.OutageMonitor;
 import dev.custody.group.peer.PathMonitor;
 import dev.custody.group.primary.BranchBudget;
@@ -14,6 +13,7 @@ import dev.custody.group.primary.WriteAdmission;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.runtime.DeferredTasks;
+import dev.custody.runtime.flow.CreditPool;
 import dev.custody.storage.ShardStore;
 import java.util.Map;
 import java.util.UUID;
@@ -28,9 +28,9 @@ record ShardServices(
         WriteAdmission admission,
         DeferredTasks deferredTasks,
         ScanQueue scans,
-        ReadQueue localReads,
-        ReadQueue cloneReads,
-        WriteBudget writeBudget,
+        ReadCredits localReads,
+        ReadCredits cloneReads,
+        CreditPool writeMemory,
         SpaceReservations reservations,
         SpaceReservations reserveLocks,
         BranchBudget branchBudget,

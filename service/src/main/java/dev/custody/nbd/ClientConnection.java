@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
-    /** A paused connection keeps its last read, which no {@link MemoryBudget} counts. */
+    /** A paused connection keeps its last read, which no {@link ShardMemory} counts. */
     private static final int MAX_READ_BYTES = 32 << 10;
 
     private static final int MAX_READ_COUNT_PER_TURN = 32;

@@ -3,6 +3,7 @@ package dev.custody.nbd;
 import dev.custody.gateway.DiskHandle;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.WritePayload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +30,7 @@ final class CommandExecutor {
     }
 
     /** Calls {@code onReply} once, possibly before returning. {@code payload} is the data of a valid write. */
-    void executeCommand(Request request, byte[] payload, Consumer<ByteBuf> onReply) {
+    void executeCommand(Request request, WritePayload payload, Consumer<ByteBuf> onReply) {
         String defect = request.findDefect(features);
         if (defect != null) {
             onReply.accept(encodeError(request, Protocol.EINVAL, defect));
@@ -41,7 +42,7 @@ final class CommandExecutor {
             case Protocol.CMD_READ ->
                 disk.readData(offset, (int) length, reply -> onReply.accept(encodeData(request, reply)));
             case Protocol.CMD_WRITE ->
-                disk.writeData(offset, payload, error -> onReply.accept(encodeOutcome(request, error)));
+                disk.writePayload(offset, payload, error -> onReply.accept(encodeOutcome(request, error)));
             case Protocol.CMD_TRIM, Protocol.CMD_WRITE_ZEROES ->
                 disk.writeZeroes(offset, length, error -> onReply.accept(encodeOutcome(request, error)));
             case Protocol.CMD_BLOCK_STATUS ->

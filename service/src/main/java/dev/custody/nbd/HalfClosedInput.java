@@ -2,7 +2,7 @@ package dev.custody.nbd;
 
 /**
  * Counts the unparsed input that a shard's connections keep after their clients' half-close. Reading a socket to its end
- * shows at once whether its client sent DISC or abandoned its requests, but {@link MemoryBudget} has not admitted them.
+ * shows at once whether its client sent DISC or abandoned its requests, but {@link ShardMemory} has not admitted them.
  */
 final class HalfClosedInput {
     private static final long LIMIT_BYTES = 16 << 20;

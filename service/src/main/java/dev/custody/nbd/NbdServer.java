@@ -18,26 +18,35 @@ import java.util.stream.IntStream;
  */
 public final class NbdServer {
     private static final Duration DEFAULT_CLIENT_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration ADMISSION_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final ShardLoops loops;
     private final List<ShardEndpoint> shards;
     private final ChannelSecurity security;
     private final Duration clientTimeout;
 
-    /** {@code gateways} has one element for each shard. */
-    public NbdServer(ShardLoops loops, List<Gateway> gateways, ChannelSecurity security) {
-        this(loops, gateways, security, DEFAULT_CLIENT_TIMEOUT);
+    /** {@code gateways} and {@code spillDirectories} have one element for each shard. */
+    public NbdServer(
+            ShardLoops loops, List<Gateway> gateways, List<SpillDirectory> spillDirectories, ChannelSecurity security) {
+        this(loops, gateways, spillDirectories, security, DEFAULT_CLIENT_TIMEOUT);
     }
 
     /** {@code clientTimeout} limits each step of a negotiation, and how long a silent client can hold scarce memory. */
-    NbdServer(ShardLoops loops, List<Gateway> gateways, ChannelSecurity security, Duration clientTimeout) {
+    NbdServer(
+            ShardLoops loops,
+            List<Gateway> gateways,
+            List<SpillDirectory> spillDirectories,
+            ChannelSecurity security,
+            Duration clientTimeout) {
         this.security = security;
         this.loops = loops;
         this.clientTimeout = clientTimeout;
         shards = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> new ShardEndpoint(
-                        loops.getLoop(index), gateways.get(index), new MemoryBudget(), new HalfClosedInput()))
+                        loops.getLoop(index),
+                        gateways.get(index),
+                        new ShardMemory(loops.getLoop(index)),
+                        spillDirectories.get(index),
+                        new HalfClosedInput()))
                 .toList();
     }
 
@@ -45,12 +54,7 @@ public final class NbdServer {
     public InetSocketAddress start(InetSocketAddress address) {
         Channel listener = loops.openClientListener(address, channel -> acceptChannel(channel, security));
         for (ShardEndpoint shard : shards) {
-            shard.loop().scheduleRepeatedly(clientTimeout, shard.budget()::evictStalledClients);
-            shard.loop()
-                    .scheduleRepeatedly(
-                            ADMISSION_CHECK_INTERVAL,
-                            () -> shard.budget()
-                                    .removeOverdueAdmissions(shard.loop().getMonotonicMillis()));
+            shard.loop().scheduleRepeatedly(clientTimeout, shard.memory()::evictStalledClients);
         }
         return (InetSocketAddress) listener.localAddress();
     }

@@ -9,7 +9,7 @@ record Request(int flags, int command, long cookie, long offset, long length) {
     static final int HEADER_BYTES = 28;
 
     /** Covers the objects of a request, so that the memory budget also bounds requests without data. */
-    private static final int OVERHEAD_BYTES = 16 << 10;
+    static final int OVERHEAD_BYTES = 16 << 10;
 
     /** Decodes the header at {@code index}, or returns null if its magic number is wrong. */
     static @Nullable Request decodeHeader(ByteBuf input, int index) {
@@ -31,6 +31,11 @@ record Request(int flags, int command, long cookie, long offset, long length) {
 
     boolean isOversized() {
         return transfersData() && length > Blocks.MAX_REQUEST_BYTES;
+    }
+
+    /** Returns whether the request changes nothing, and its reply needs the memory that it has reserved. */
+    boolean isQuery() {
+        return command == Protocol.CMD_READ || command == Protocol.CMD_BLOCK_STATUS;
     }
 
     long getMemoryBytes() {

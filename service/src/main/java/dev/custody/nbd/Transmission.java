@@ -1,6 +1,7 @@
 package dev.custody.nbd;
 
 import dev.custody.gateway.DiskHandle;
+import dev.custody.group.rpc.WritePayload;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.NettyEventLoop;
@@ -9,13 +10,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.time.Duration;
-import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The transmission phase of a connection: reads requests while the memory budget allows, and sends their replies. */
-final class Transmission implements Phase, MemoryBudget.Client {
+/** The transmission phase of a connection: reads requests while it gets memory for them, and sends their replies. */
+final class Transmission implements Phase, ShardMemory.Client {
     /** An oversized payload up to this size, the most that common clients send, is skipped. More ends the connection. */
     static final long MAX_SKIPPED_BYTES = 2L * Blocks.MAX_REQUEST_BYTES;
 
@@ -23,41 +24,28 @@ final class Transmission implements Phase, MemoryBudget.Client {
     private static final Duration CLIENT_CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final byte[] NO_PAYLOAD = new byte[0];
 
-    /** A request that has waited this long for memory needs a new admission, because its group may have stalled since. */
-    private static final long ADMISSION_LIFETIME_MILLIS = 1_000;
-
-    /** A request keeps its position in its group's queue for this long while it awaits an admission. */
-    private static final Duration QUEUE_POSITION_TIMEOUT = Duration.ofSeconds(2);
-
     /** Changes whenever the socket takes part of a reply. */
     private record OutputPosition(long queuedBytes, long sentBytesOfFirstBuffer) {}
 
-    /** The state of the next request with respect to {@link MemoryBudget#needsAdmission}. */
-    private enum Admission {
-        NOT_REQUESTED,
-        PENDING,
-        GRANTED
-    }
+    private record ActiveRequest(Request header, ShardMemory.Reservation reservation) {}
 
     private final ClientConnection connection;
     private final Channel channel;
     private final NettyEventLoop loop;
-    private final MemoryBudget budget;
+    private final ShardMemory.Account memory;
+    private final SpillDirectory spillDirectory;
     private final DiskHandle disk;
     private final CommandExecutor executor;
     private final CoalescedTask flushTask;
     private final CoalescedTask retryTask;
 
     /** The write whose payload is arriving. */
-    private @Nullable Request incompleteWrite;
+    private @Nullable ActiveRequest incompleteWrite;
 
     private byte[] payload = NO_PAYLOAD;
     private int receivedPayloadBytes;
     private int activeRequestCount;
     private int unsentReplyCount;
-    private boolean waitingForMemory;
-    private Admission admission = Admission.NOT_REQUESTED;
-    private long admissionExpiryMillis;
 
     /** The offset of the first unparsed byte in the stream of requests. */
     private long parsedBytes;
@@ -79,10 +67,11 @@ final class Transmission implements Phase, MemoryBudget.Client {
         this.disk = disk;
         channel = connection.getChannel();
         loop = shard.loop();
-        budget = shard.budget();
+        spillDirectory = shard.spillDirectory();
         executor = new CommandExecutor(disk, features, channel.alloc());
         flushTask = new CoalescedTask(loop, channel::flush);
         retryTask = new CoalescedTask(loop, connection::processInput);
+        memory = shard.memory().openAccount(disk.getGroupId(), this);
     }
 
     void startPhase() {
@@ -115,7 +104,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
         if (draining) {
             return true;
         }
-        long missingPayloadBytes = incompleteWrite == null ? 0 : incompleteWrite.length() - receivedPayloadBytes;
+        long missingPayloadBytes =
+                incompleteWrite == null ? 0 : incompleteWrite.header().length() - receivedPayloadBytes;
         scannedBytes = Math.max(scannedBytes, parsedBytes + missingPayloadBytes);
         while (scannedBytes - parsedBytes + Request.HEADER_BYTES <= input.readableBytes()) {
             Request request = Request.decodeHeader(input, input.readerIndex() + (int) (scannedBytes - parsedBytes));
@@ -133,18 +123,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
     }
 
     @Override
-    public UUID getGroupId() {
-        return disk.getGroupId();
-    }
-
-    @Override
     public void scheduleRetry() {
         retryTask.scheduleRun();
-    }
-
-    @Override
-    public boolean isAwaitingAdmission() {
-        return admission == Admission.PENDING;
     }
 
     @Override
@@ -179,58 +159,31 @@ final class Transmission implements Phase, MemoryBudget.Client {
             startDraining();
             return Step.PAUSE;
         }
-        if (admission == Admission.GRANTED && loop.getMonotonicMillis() >= admissionExpiryMillis) {
-            admission = Admission.NOT_REQUESTED;
-        }
-        boolean needsAdmission = budget.needsAdmission(this, request.getMemoryBytes());
-        if (admission == Admission.NOT_REQUESTED && needsAdmission) {
-            requestAdmission(request);
-        }
-        if (admission == Admission.PENDING) {
+        ShardMemory.Reservation reservation = memory.tryReserve(
+                request.getMemoryBytes(),
+                onAdmitted -> disk.awaitAdmission(request.command() == Protocol.CMD_WRITE, onAdmitted));
+        if (reservation == null) {
             return Step.PAUSE;
         }
-        waitingForMemory = !budget.tryReserve(this, request.getMemoryBytes());
-        if (waitingForMemory) {
-            return Step.PAUSE;
-        }
-        if (needsAdmission) {
-            budget.recordAdmission(this, request.getMemoryBytes(), loop.getMonotonicMillis());
-        }
-        admission = Admission.NOT_REQUESTED;
+        var active = new ActiveRequest(request, reservation);
         input.skipBytes(Request.HEADER_BYTES);
         activeRequestCount++;
         progressCount++;
         if (request.getPayloadBytes() == 0) {
-            executeRequest(request, NO_PAYLOAD);
+            executeWithoutPayload(active);
         } else if (request.getPayloadBytes() > MAX_SKIPPED_BYTES) {
-            executeRequest(request, NO_PAYLOAD);
+            executeWithoutPayload(active);
             startDraining();
         } else {
-            incompleteWrite = request;
+            incompleteWrite = active;
             payload = request.isOversized() ? NO_PAYLOAD : new byte[(int) request.length()];
             receivedPayloadBytes = 0;
         }
         return Step.CONTINUE;
     }
 
-    private void requestAdmission(Request request) {
-        admission = Admission.PENDING;
-        if (waitingForMemory) {
-            budget.wakeNextWaiter(getGroupId());
-            loop.schedule(QUEUE_POSITION_TIMEOUT, () -> {
-                if (isAwaitingAdmission()) {
-                    budget.cancelRetry(this);
-                }
-            });
-        }
-        disk.awaitAdmission(request.command() == Protocol.CMD_WRITE, () -> {
-            admission = Admission.GRANTED;
-            admissionExpiryMillis = loop.getMonotonicMillis() + ADMISSION_LIFETIME_MILLIS;
-            scheduleRetry();
-        });
-    }
-
-    private Step parsePayload(Request request, ByteBuf input) {
+    private Step parsePayload(ActiveRequest active, ByteBuf input) {
+        Request request = active.header();
         int byteCount = Math.min(input.readableBytes(), (int) request.length() - receivedPayloadBytes);
         if (byteCount == 0) {
             return Step.NEED_INPUT;
@@ -243,17 +196,40 @@ final class Transmission implements Phase, MemoryBudget.Client {
         receivedPayloadBytes += byteCount;
         progressCount++;
         if (receivedPayloadBytes == request.length()) {
-            executeRequest(request, payload);
+            executeWrite(active, payload);
             clearIncompleteWrite();
         }
         return Step.CONTINUE;
     }
 
-    private void executeRequest(Request request, byte[] data) {
-        loop.runGuarded(() -> executor.executeCommand(request, data, reply -> sendReply(request, reply)));
+    private void executeWrite(ActiveRequest request, byte[] data) {
+        var spillable = new SpillablePayload(data, request.reservation(), spillDirectory);
+        executeCommand(request, spillable, reply -> {
+            spillable.discardPayload();
+            sendReply(request, reply);
+        });
     }
 
-    private void sendReply(Request request, ByteBuf reply) {
+    private void executeWithoutPayload(ActiveRequest request) {
+        ShardMemory.Reservation reservation = request.reservation();
+        reservation.setReclaimer(reservation::returnMemory);
+        executeCommand(request, WritePayload.wrapData(NO_PAYLOAD), reply -> {
+            reservation.clearReclaimer();
+            if (!request.header().isQuery() || reservation.restoreMemory(() -> executeWithoutPayload(request))) {
+                sendReply(request, reply);
+            } else {
+                // The query stalled and gave its memory to others. It runs again once it has that back.
+                reply.release();
+                reservation.doubleStallTimeout();
+            }
+        });
+    }
+
+    private void executeCommand(ActiveRequest request, WritePayload data, Consumer<ByteBuf> onReply) {
+        loop.runGuarded(() -> executor.executeCommand(request.header(), data, onReply));
+    }
+
+    private void sendReply(ActiveRequest request, ByteBuf reply) {
         if (disk.isStale()) {
             // QEMU passes an error reply on to its guest, but reconnects and resends after a closed connection.
             channel.close();
@@ -268,13 +244,11 @@ final class Transmission implements Phase, MemoryBudget.Client {
         flushTask.scheduleRun();
     }
 
-    private void finishRequest(Request request) {
+    private void finishRequest(ActiveRequest request) {
         activeRequestCount--;
-        budget.releaseBytes(this, request.getMemoryBytes());
+        request.reservation().releaseReservation();
         if (draining) {
             closeIfDrained();
-        } else if (waitingForMemory) {
-            scheduleRetry();
         }
     }
 
@@ -289,8 +263,8 @@ final class Transmission implements Phase, MemoryBudget.Client {
 
     private void startDraining() {
         draining = true;
-        budget.cancelRetry(this);
-        Request truncatedWrite = incompleteWrite;
+        memory.closeAccount();
+        ActiveRequest truncatedWrite = incompleteWrite;
         if (truncatedWrite != null) {
             clearIncompleteWrite();
             finishRequest(truncatedWrite);

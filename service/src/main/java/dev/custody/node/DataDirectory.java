@@ -97,6 +97,10 @@ final class DataDirectory implements Closeable {
         return path.resolve("shard-" + shardIndex);
     }
 
+    Path getSpillPath(int shardIndex) {
+        return path.resolve("spill-" + shardIndex);
+    }
+
     long getCapacityBytes() {
         try {
             return FileVolume.measureCapacity(fileStore);

@@ -22,6 +22,7 @@ import dev.custody.model.Placement;
 import dev.custody.model.Shards;
 import dev.custody.model.Units;
 import dev.custody.nbd.NbdServer;
+import dev.custody.nbd.SpillDirectory;
 import dev.custody.node.monitoring.ShardInstruments;
 import dev.custody.replication.Catalog;
 import dev.custody.replication.CopyReport;
@@ -42,6 +43,7 @@ import dev.custody.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
 
     private final NodeConfiguration configuration;
     private final NodeSecurity security;
+    private final DataDirectory directory;
     private final Consumer<Throwable> fatalHandler;
     private final ShardLoops loops;
     private final Transport regionTransport;
@@ -84,6 +87,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
             throws IOException {
         this.configuration = configuration;
         this.security = security;
+        this.directory = directory;
         this.fatalHandler = fatalHandler;
         loops = new ShardLoops(fatalHandler);
         linkCoordinator = new LinkCoordinator(loops.createLoop("link"), linkBytesPerSecond);
@@ -141,9 +145,17 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         groupClient.complete(
                 new ShardedGroupClient(shards.stream().map(StartedShard::client).toList()));
         new Routes(region, security, regionTransport, linkTransport).start(new Worker("routes", fatalHandler));
+        List<SpillDirectory> spillDirectories = new ArrayList<>();
+        for (int index = 0; index < Shards.COUNT; index++) {
+            spillDirectories.add(SpillDirectory.openDirectory(
+                    loops.getLoop(index),
+                    directory.getSpillPath(index),
+                    stores.get(index).join()::getAvailableBytes));
+        }
         var nbdServer = new NbdServer(
                 loops,
                 shards.stream().map(StartedShard::gateway).toList(),
+                spillDirectories,
                 security.createChannelSecurity(NodeTls::createNbdSecurity));
         nbdServer.start(getBindAddress(configuration.nbdPort()));
         serverDriver.bindGatewaySocket(nbdServer::listenOnUnixSocket);

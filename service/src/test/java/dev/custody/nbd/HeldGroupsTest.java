@@ -8,13 +8,16 @@ import dev.custody.gateway.InMemoryGroup;
 import dev.custody.security.ChannelSecurity;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HeldGroupsTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -40,11 +43,45 @@ final class HeldGroupsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "groups that stall one after another, each just after it has admitted a write, keep all the memory",
-            withExceptions = AssertionError.class)
     void servesAHealthyGroupBesideFiftyThatStallAfterTheirAdmission() throws IOException {
         assertHealthyGroupIsServed(true, Duration.ofSeconds(10), HeldGroupsTest::awaitFillingWrites);
+    }
+
+    @Test
+    void completesStalledRequestsThatGaveTheirMemoryToOthers() throws IOException {
+        var groupNames =
+                Stream.concat(HELD_GROUP_NAMES.stream(), Stream.of("orders")).toList();
+        byte[] largeData = new byte[31 << 20];
+        new Random(1).nextBytes(largeData);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+                var server = new TestServer(Duration.ofMinutes(5), ChannelSecurity.PLAIN, groupNames)) {
+            server.admitsHeldWrites = true;
+            RawClient writer = server.attachClient(HELD_GROUP_NAMES.getFirst() + "/data", false);
+            Future<Integer> writeError = executor.submit(() -> writer.writeData(0, largeData));
+            List<Future<Integer>> readLengths = new ArrayList<>();
+            for (String groupName : HELD_GROUP_NAMES.subList(1, 5)) {
+                RawClient reader = server.attachClient(groupName + "/data", false);
+                readLengths.add(executor.submit(() -> reader.readData(0, largeData.length).length));
+            }
+            await().atMost(TIMEOUT).until(() -> server.heldCallCount.get() == 5);
+
+            // These take all the memory, so the stalled requests must wait for it again.
+            for (String groupName : HELD_GROUP_NAMES.subList(5, 10)) {
+                RawClient reader = server.attachClient(groupName + "/data", false);
+                readLengths.add(executor.submit(() -> reader.readData(0, largeData.length).length));
+            }
+            await().atMost(TIMEOUT).until(() -> server.heldCallCount.get() == 10);
+            assertThat(server.spillPath).isNotEmptyDirectory();
+            server.resumeHeldGroups();
+
+            assertThat(writeError).succeedsWithin(TIMEOUT).isEqualTo(0);
+            assertThat(readLengths)
+                    .allSatisfy(
+                            length -> assertThat(length).succeedsWithin(TIMEOUT).isEqualTo(largeData.length));
+            assertThat(Arrays.mismatch(server.group.readContent(0, largeData.length), largeData))
+                    .isEqualTo(-1);
+            await().untilAsserted(() -> assertThat(server.spillPath).isEmptyDirectory());
+        }
     }
 
     private static void awaitFillingWrites(TestServer server) {

@@ -15,8 +15,10 @@ import dev.custody.model.Shards;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.assertj.core.util.Files;
 
 /** An NBD server on loopback in front of an {@link InMemoryGroup}. */
 final class TestServer implements GroupClient, AutoCloseable {
@@ -43,11 +46,13 @@ final class TestServer implements GroupClient, AutoCloseable {
     volatile boolean admitsHeldWrites;
     final AtomicInteger admittedHeldWriteCount = new AtomicInteger();
     final InMemoryGroup group = new InMemoryGroup(DISK_BYTES);
+    final Path spillPath = Files.newTemporaryFolder().toPath();
     final InetSocketAddress address;
     private final ManualGroupClient client = new ManualGroupClient();
     private final Queue<Throwable> fatalFailures = new ConcurrentLinkedQueue<>();
     private final ShardLoops loops = new ShardLoops(fatalFailures::add);
     private final List<RawClient> clients = new ArrayList<>();
+    private final CompletableFuture<Void> heldGroupsResumed = new CompletableFuture<>();
     private boolean stalled;
 
     TestServer(Duration clientTimeout) {
@@ -67,7 +72,14 @@ final class TestServer implements GroupClient, AutoCloseable {
                         InMemoryGroup.createCatalog(index == groupShardIndex ? groupNames : List.of()),
                         new LocalClients()))
                 .toList();
-        address = new NbdServer(loops, gateways, security, clientTimeout)
+        address = new NbdServer(
+                        loops,
+                        gateways,
+                        IntStream.range(0, Shards.COUNT)
+                                .mapToObj(this::openSpillDirectory)
+                                .toList(),
+                        security,
+                        clientTimeout)
                 .start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
 
@@ -77,10 +89,20 @@ final class TestServer implements GroupClient, AutoCloseable {
         if (!groupId.equals(Names.deriveGroupId("orders")) && !(request instanceof GroupRequest.Attach)) {
             if (!admitsHeldWrites || !(request instanceof GroupRequest.AwaitAdmission)) {
                 heldCallCount.incrementAndGet();
-                return new CompletableFuture<>();
+                return heldGroupsResumed.thenCompose(_ -> callGroup(groupId, request, timeout));
             }
             admittedHeldWriteCount.incrementAndGet();
         }
+        return callGroup(groupId, request, timeout);
+    }
+
+    /** From now on, {@link #group} answers the held groups' calls too. */
+    void resumeHeldGroups() {
+        heldGroupsResumed.complete(null);
+    }
+
+    private synchronized <R extends GroupReply> CompletableFuture<R> callGroup(
+            UUID groupId, GroupRequest<R> request, Duration timeout) {
         CompletableFuture<R> future = client.call(groupId, request, timeout);
         setStalled(stalled);
         return future;
@@ -106,6 +128,14 @@ final class TestServer implements GroupClient, AutoCloseable {
         return attached;
     }
 
+    private SpillDirectory openSpillDirectory(int shardIndex) {
+        try {
+            return SpillDirectory.openDirectory(loops.getLoop(shardIndex), spillPath, () -> Long.MAX_VALUE);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
     int countStalledCalls() {
         return client.countCalls();
     }
@@ -116,6 +146,7 @@ final class TestServer implements GroupClient, AutoCloseable {
             connected.close();
         }
         loops.close();
+        Files.delete(spillPath.toFile());
         assertThat(fatalFailures).isEmpty();
     }
 }

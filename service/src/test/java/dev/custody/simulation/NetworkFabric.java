@@ -119,6 +119,7 @@ public final class NetworkFabric {
     private record RouteKey(String sender, String receiver) {}
 
     private final Scheduler scheduler;
+    private final WriteCreditOracle writeCreditOracle = new WriteCreditOracle();
     private final Map<String, Endpoint> endpoints = new TreeMap<>();
     private final Map<RouteKey, Route> routes = new LinkedHashMap<>();
     private final Map<String, InboundQueue> inboundQueuesByNode = new HashMap<>();
@@ -315,6 +316,7 @@ public final class NetworkFabric {
 
         private void sendCopy(String nodeName, Message message, UnaryOperator<Message> wrapper) {
             sentMessageCount++;
+            writeCreditOracle.recordMessage(node, message);
             Message copy = copyThroughCodec(WireCodec.copyIfDetached(messageTransform.apply(message)));
             if (copy.getDetachedBlocks() != null) {
                 // No receiver gets this copy, so none would recycle its buffer.

@@ -15,9 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The calls bypass the gateways' budgets, and stand for the writes of many gateways. */
 final class QueuedWritesTest {
@@ -27,7 +25,7 @@ final class QueuedWritesTest {
     private static final long SESSION_ID = 8;
 
     @Test
-    void refusesWritesBeyondAShardsShareOfTheHeap() {
+    void receivesNoWritesBeyondAShardsShareOfTheHeap() {
         var pair = new PairFixture(1, WRITE_BYTES);
         GroupReply.Attached disk = openWriter(pair);
         Set<Long> unansweredCallIds = new HashSet<>();
@@ -47,18 +45,14 @@ final class QueuedWritesTest {
     }
 
     @Test
-    void resendsRefusedWritesTogetherAndAppliesThemInOrder() {
+    void sendsWaitingWritesTogetherAndAppliesThemInOrder() {
         int writeCount = 200;
+        int burstCount = 160;
         int strideBytes = 4096;
         var pair = new PairFixture(1, 2 * WRITE_BYTES);
         GroupReply.Attached disk = openWriter(pair);
-        Set<Long> refusedCallIds = new HashSet<>();
-        pair.north.region().getNetwork().setDropFilter(message -> {
-            if (message instanceof GroupMessage.RetryLater retry) {
-                refusedCallIds.add(retry.callId());
-            }
-            return message instanceof ReplicationMessage;
-        });
+        List<Integer> sentSequences = new ArrayList<>();
+        recordWrites(pair, sentSequences, true);
         byte[] expectedData = new byte[2 * WRITE_BYTES];
         List<CompletableFuture<GroupReply.Written>> replies = new ArrayList<>();
         for (int sequence = 1; sequence <= writeCount; sequence++) {
@@ -71,38 +65,49 @@ final class QueuedWritesTest {
                     .getProcess()
                     .client()
                     .call(Names.deriveGroupId(GROUP_NAME), write, Duration.ofMinutes(1)));
-            pair.scheduler.runFor(Duration.ofMillis(refusedCallIds.isEmpty() ? 1 : 100));
+            pair.scheduler.runFor(Duration.ofMillis(sequence <= burstCount ? 1 : 100));
         }
-        assertThat(refusedCallIds).isNotEmpty();
+        assertThat(sentSequences).hasSizeLessThan(writeCount);
 
-        pair.north.region().getNetwork().setDropFilter(_ -> false);
-        var lastAdmittedReply = replies.get(writeCount - refusedCallIds.size() - 1);
-        pair.scheduler.runUntil("the admitted writes are answered", lastAdmittedReply::isDone, Site.RECOVERY_TIMEOUT);
-        pair.scheduler.runFor(Duration.ofSeconds(3));
+        recordWrites(pair, sentSequences, false);
+        // The total time depends on the simulated disk and on pacing, so only the time without a write at the primary
+        // counts.
+        long deadlineMillis = pair.scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
+        int idleMillis = 0;
+        while (!replies.getLast().isDone() && pair.scheduler.getTimeMillis() < deadlineMillis) {
+            idleMillis += replies.get(sentSequences.getLast() - 1).isDone() ? 1 : 0;
+            pair.scheduler.runFor(Duration.ofMillis(1));
+        }
 
+        assertThat(idleMillis).isLessThan(200);
         assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().error() == null);
         var read = new GroupRequest.Read(disk.attachment(), 0, expectedData.length);
         assertThat(pair.north.awaitReply(GROUP_NAME, read).data()).isEqualTo(expectedData);
     }
 
     @Test
-    @ExpectedToFail(value = "every retry of a refused write carries its data", withExceptions = AssertionError.class)
-    void resendsNoDataWhileTheBudgetStaysFull() {
+    void resendsNoDataWhileWritesWaitForCredit() {
         int writeCount = 200;
         var pair = new PairFixture(1, WRITE_BYTES);
         GroupReply.Attached disk = openWriter(pair);
-        var sentWriteCount = new AtomicInteger();
-        pair.north.region().getNetwork().setDropFilter(message -> {
-            if (message instanceof GroupMessage.Call call && call.request() instanceof GroupRequest.Write) {
-                sentWriteCount.incrementAndGet();
-            }
-            return message instanceof ReplicationMessage;
-        });
+        List<Integer> sentSequences = new ArrayList<>();
+        recordWrites(pair, sentSequences, true);
 
         sendWrites(pair, disk, writeCount);
         pair.scheduler.runFor(Duration.ofMillis(500));
+        recordWrites(pair, sentSequences, false);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
 
-        assertThat(sentWriteCount).hasValue(writeCount);
+        assertThat(sentSequences).hasSize(writeCount);
+    }
+
+    private static void recordWrites(PairFixture pair, List<Integer> sentSequences, boolean dropsReplication) {
+        pair.north.region().getNetwork().setDropFilter(message -> {
+            if (message instanceof GroupMessage.Call call && call.request() instanceof GroupRequest.Write write) {
+                sentSequences.add((int) write.sequence());
+            }
+            return dropsReplication && message instanceof ReplicationMessage;
+        });
     }
 
     private static void sendWrites(PairFixture pair, GroupReply.Attached disk, int writeCount) {

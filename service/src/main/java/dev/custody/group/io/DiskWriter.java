@@ -18,12 +18,8 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
-import dev.custody.model.WriteRestriction;
-import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +33,8 @@ public final class DiskWriter {
     private final PrimaryContext context;
     private final LagControl lag;
     private final GapGuard gaps;
-    private final WriteBudget.Account account;
-    private final WaitMeter commitMeter;
-
-    /** The writes proposed and not yet applied, oldest first. */
-    private final Deque<BlockBatch> uncommittedWrites = new ArrayDeque<>();
+    private final WriteCredits credits;
+    private final UncommittedWrites uncommittedWrites;
 
     /** When a write first found no space; null once a later one has found enough. */
     private @Nullable Long shortageStartMillis;
@@ -49,12 +42,17 @@ public final class DiskWriter {
     /** When a write last found no space. A waiting write repeats that check, so a long gap means a new shortage. */
     private long lastShortageMillis;
 
-    public DiskWriter(PrimaryContext context, LagControl lag, GapGuard gaps, WriteBudget.Account account) {
+    public DiskWriter(
+            PrimaryContext context,
+            LagControl lag,
+            GapGuard gaps,
+            WriteCredits credits,
+            UncommittedWrites uncommittedWrites) {
         this.context = context;
         this.lag = lag;
         this.gaps = gaps;
-        this.account = account;
-        this.commitMeter = context.createWriteMeter();
+        this.credits = credits;
+        this.uncommittedWrites = uncommittedWrites;
     }
 
     public void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
@@ -78,31 +76,24 @@ public final class DiskWriter {
         context.publish(() -> respond.accept(reply));
     }
 
-    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing, or the budget is full. */
+    /** Calls {@code retryLater} instead of responding if an earlier write of the session is missing, or its grant has ended. */
     public void write(GroupRequest.Write request, Consumer<GroupReply> respond, Runnable retryLater) {
+        WriteCredits.Grant grant = credits.takeGrant(request);
         if (answerIfInvalidOrDuplicate(request, respond)) {
+            if (grant != null) {
+                grant.endGrant();
+            }
             return;
         }
-        if (request.isLarge() && !fitsBudget(request.countDataBytes())) {
+        if (grant == null && request.countDataBytes() > GroupRequest.Write.STANDING_CREDIT_BYTES) {
             retryLater.run();
             return;
         }
-        account.addBytes(request.countDataBytes());
         // Started on arrival, so that the reads of all queued writes run concurrently.
         PartialBlockPrefetch prefetch = PartialBlockPrefetch.startIfUnaligned(context, request);
-        context.getWriteQueue().submitWrite(() -> {
-            WaitReason reason = tryWrite(request, prefetch, respond, retryLater);
-            if (reason == null) {
-                account.addBytes(-request.countDataBytes());
-            }
-            return reason;
-        });
-    }
-
-    /** A paced or held group gets no share, because its writes can stay queued for long. */
-    private boolean fitsBudget(int byteCount) {
-        return account.fitsUnrestricted(byteCount)
-                || (account.fitsShare(byteCount) && lag.computeRestriction() == WriteRestriction.NONE);
+        context.getWriteQueue()
+                .submitWrite(new QueuedWrite(
+                        grant, queued -> tryWrite(request, queued, prefetch, respond, retryLater), retryLater));
     }
 
     /** A write that would be refused needs no admission. */
@@ -125,17 +116,10 @@ public final class DiskWriter {
         });
     }
 
-    public void handleWriteCommit() {
-        account.addBytes(-uncommittedWrites.getFirst().getBytes().length);
-        context.getLogLimits()
-                .addUncommittedBytes(-uncommittedWrites.removeFirst().getBytes().length);
-        context.getWriteQueue().scheduleRetry(WaitReason.UNCOMMITTED_BYTES);
-        commitMeter.recordState(WaitReason.COMMIT, uncommittedWrites.size());
-    }
-
     /** Validates {@code request} again, because custody and the session can change while it waits. */
     private @Nullable WaitReason tryWrite(
             GroupRequest.Write request,
+            QueuedWrite queued,
             @Nullable PartialBlockPrefetch prefetch,
             Consumer<GroupReply> respond,
             Runnable retryLater) {
@@ -150,7 +134,7 @@ public final class DiskWriter {
         if (reason != null && reason != WaitReason.SPACE) {
             return reason;
         }
-        DiskError error = reason == null ? proposeWrite(request) : DiskError.NO_SPACE;
+        DiskError error = reason == null ? proposeWrite(request, queued) : DiskError.NO_SPACE;
         if (error == DiskError.NO_SPACE && isWithinSpaceTimeout()) {
             return WaitReason.SPACE;
         }
@@ -165,6 +149,9 @@ public final class DiskWriter {
         WaitReason gapReason = gaps.prepareWrite(request);
         if (gapReason != null) {
             return gapReason;
+        }
+        if (prefetch != null && uncommittedWrites.hasEvictedWrite()) {
+            return WaitReason.UNCOMMITTED_BYTES;
         }
         if (prefetch != null && !prefetch.ensureCached()) {
             return WaitReason.PARTIAL_BLOCK_READ;
@@ -237,7 +224,7 @@ public final class DiskWriter {
         return writer.isStale(request.attachment(), writer.gatewayId()) ? DiskError.STALE_ATTACHMENT : null;
     }
 
-    private @Nullable DiskError proposeWrite(GroupRequest.Write request) {
+    private @Nullable DiskError proposeWrite(GroupRequest.Write request, QueuedWrite queued) {
         if (request.data() != null) {
             if (!context.getLog().requestSpace(request.length())) {
                 return DiskError.NO_SPACE;
@@ -261,10 +248,7 @@ public final class DiskWriter {
         if (request.data() == null && !requestSpaceForPartialBlocks(blocks)) {
             return DiskError.NO_SPACE;
         }
-        uncommittedWrites.addLast(blocks);
-        commitMeter.recordState(WaitReason.COMMIT, uncommittedWrites.size());
-        context.getLogLimits().addUncommittedBytes(blocks.getBytes().length);
-        account.addBytes(blocks.getBytes().length);
+        uncommittedWrites.addWrite(blocks, queued.takeGrant());
         // Zeroes cross the link as a range, and a smaller write as a whole block.
         lag.chargeWrite(request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length()));
         context.propose(
@@ -306,9 +290,7 @@ public final class DiskWriter {
     private byte[] readLatestBlock(int diskNumber, long offset) {
         long headLayerId = context.getCommitted().getChain().getHeadLayerId();
         byte[] block = DiskReader.readBytes(context.getLayers(), headLayerId, diskNumber, offset, BLOCK_BYTES);
-        for (BlockBatch write : uncommittedWrites) {
-            write.copyTo(Blocks.toAddress(diskNumber, offset), 0, block);
-        }
+        uncommittedWrites.copyTo(Blocks.toAddress(diskNumber, offset), block);
         return block;
     }
 }

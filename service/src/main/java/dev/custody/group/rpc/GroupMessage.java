@@ -46,7 +46,40 @@ public sealed interface GroupMessage extends Message {
 
     /** The call had no effect: the node is not the primary, is damaged or has too many calls, or an earlier write is missing. */
     @Wire(4)
-    record RetryLater(@Wire(1) long callId) implements GroupMessage {}
+    record RetryLater(@Wire(2) UUID groupId, @Wire(1) long callId) implements GroupMessage {}
+
+    /**
+     * Asks for the credit to send a write. It follows any earlier transmission in the same flow, so a grant also shows that
+     * the primary does not have that write.
+     *
+     * @param round rises after each transmission or refusal, so that no grant is used twice
+     */
+    @Wire(240)
+    record WriteOffer(
+            @Wire(1) UUID groupId,
+            @Wire(2) long callId,
+            @Wire(3) GroupRequest.Write.Id writeId,
+            @Wire(4) int byteCount,
+            @Wire(5) int round)
+            implements GroupMessage {
+        @Override
+        public Flow getFlow() {
+            return new Flow(TrafficClass.FOREGROUND, groupId);
+        }
+    }
+
+    /** The primary has memory for the write. It repeats this until the write or a {@link CreditReturn} arrives. */
+    @Wire(241)
+    record WriteGrant(@Wire(1) WriteOffer offer) implements GroupMessage {}
+
+    /** The grant will not be used. */
+    @Wire(242)
+    record CreditReturn(@Wire(1) WriteOffer offer) implements GroupMessage {
+        @Override
+        public Flow getFlow() {
+            return new Flow(TrafficClass.FOREGROUND, offer.groupId());
+        }
+    }
 
     /** Asks a gateway for its clients of {@code groupName} or, if that is null, of all the shard's groups. */
     @Wire(33)

@@ -257,15 +257,22 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(5) long length,
             @Wire(6) byte @Nullable [] data)
             implements GroupRequest<GroupReply.Written> {
-        private static final int MAX_SMALL_WRITE_BYTES = 32 << 10;
+        /** What a node may have unanswered for one group without a {@link GroupMessage.WriteGrant}. */
+        public static final int STANDING_CREDIT_BYTES = 256 << 10;
+
+        /** Identifies a write within its group. */
+        public record Id(@Wire(1) long sessionId, @Wire(2) long sequence) {}
+
+        public Id getId() {
+            return new Id(sessionId, sequence);
+        }
 
         public int countDataBytes() {
             return data == null ? 0 : data.length;
         }
 
-        /** Returns whether a primary may refuse this write for lack of memory. */
-        public boolean isLarge() {
-            return countDataBytes() > MAX_SMALL_WRITE_BYTES;
+        public Write withData(byte @Nullable [] newData) {
+            return new Write(attachment, sessionId, sequence, offset, length, newData);
         }
     }
 

@@ -8,49 +8,31 @@ import dev.custody.runtime.DeferredTasks.Priority;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's {@link GroupClient}: finds primaries in the catalog and resends unanswered calls. */
 public final class RoutingGroupClient implements GroupClient {
     private static final Duration SCAN_INTERVAL = Duration.ofMillis(25);
-    private static final long FIRST_RESEND_MILLIS = 3_000;
-    private static final long MAX_RESEND_MILLIS = 12_000;
-    private static final long MAX_RETRY_DELAY_MILLIS = 400;
 
-    private static final class PendingCall {
-        final GroupMessage.Call message;
-        final CompletableFuture<GroupReply> future;
-        final long deadlineMillis;
-        long sendMillis;
-        long resendDelayMillis = FIRST_RESEND_MILLIS;
-        long retryDelayMillis;
-        long term;
-        long connectionGeneration;
-
-        /** Whether {@code RetryLater} has arrived since the call was last sent. */
-        boolean isRefused;
-
-        PendingCall(GroupMessage.Call message, CompletableFuture<GroupReply> future, long deadlineMillis) {
-            this.message = message;
-            this.future = future;
-            this.deadlineMillis = deadlineMillis;
-        }
-    }
+    private record PendingCall(
+            GroupMessage.Call message, CompletableFuture<GroupReply> future, long deadlineMillis, ResendTimer timer) {}
 
     private final EventLoop loop;
     private final DeferredTasks deferredTasks;
     private final Network network;
     private final Catalog catalog;
     private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+    private final Map<UUID, WriteSender> writeSenders = new LinkedHashMap<>();
+    private final Map<String, Long> standingBytesByNode = new HashMap<>();
 
-    /** Starts at random, so that a response to an earlier boot of this node never matches. */
+    /** Starts at random, so that a response to an earlier boot of this node never matches. It must not overflow. */
     private long nextCallId;
 
     private boolean isScanScheduled;
@@ -60,7 +42,7 @@ public final class RoutingGroupClient implements GroupClient {
         this.deferredTasks = deferredTasks;
         this.network = network;
         this.catalog = catalog;
-        this.nextCallId = loop.getRandom().nextLong();
+        this.nextCallId = loop.getRandom().nextLong() / 2;
     }
 
     // The cast holds because a primary answers GroupRequest<R> with an R.
@@ -73,34 +55,80 @@ public final class RoutingGroupClient implements GroupClient {
         return (CompletableFuture<R>) future;
     }
 
+    // The cast holds because a primary answers a write with Written.
+    @SuppressWarnings("unchecked")
+    @Override
+    public CompletableFuture<GroupReply.Written> callWrite(
+            UUID groupId, GroupRequest.Write header, WritePayload payload, Duration timeout) {
+        CompletableFuture<GroupReply> future = new CompletableFuture<>();
+        loop.execute(() -> startWrite(groupId, header, payload, timeout, future));
+        return (CompletableFuture<GroupReply.Written>) (CompletableFuture<?>) future;
+    }
+
     public void handleResponse(GroupMessage.Response response) {
         PendingCall call = pendingCalls.remove(response.callId());
+        WriteSender sender = writeSenders.get(response.groupId());
         if (call != null) {
-            call.future.complete(response.reply());
+            call.future().complete(response.reply());
+        } else if (sender != null) {
+            sender.handleResponse(response);
         }
     }
 
     public void handleRetryLater(GroupMessage.RetryLater retry) {
         PendingCall call = pendingCalls.get(retry.callId());
+        WriteSender sender = writeSenders.get(retry.groupId());
         if (call != null) {
-            call.isRefused = true;
-            call.sendMillis = loop.getMonotonicMillis() + call.retryDelayMillis;
-            call.retryDelayMillis = Math.min(MAX_RETRY_DELAY_MILLIS, call.retryDelayMillis + SCAN_INTERVAL.toMillis());
+            call.timer().recordRefusal(loop.getMonotonicMillis());
+        } else if (sender != null) {
+            sender.handleRetryLater(retry.callId());
         }
+    }
+
+    public void handleGrant(String nodeName, GroupMessage.WriteOffer offer) {
+        WriteSender sender = writeSenders.get(offer.groupId());
+        if (sender == null || !sender.handleGrant(offer)) {
+            network.send(nodeName, new GroupMessage.CreditReturn(offer));
+        }
+    }
+
+    static TimeoutException createTimeoutException(UUID groupId) {
+        return new TimeoutException("no answer from the primary of groupId=" + groupId);
     }
 
     private void startCall(
             UUID groupId, GroupRequest<?> request, Duration timeout, CompletableFuture<GroupReply> future) {
+        if (request instanceof GroupRequest.Write write) {
+            byte[] data = write.data();
+            startWrite(
+                    groupId, write.withData(null), data == null ? null : WritePayload.wrapData(data), timeout, future);
+            return;
+        }
         long nowMillis = loop.getMonotonicMillis();
         PendingCall call = new PendingCall(
-                new GroupMessage.Call(groupId, nextCallId++, request), future, nowMillis + timeout.toMillis());
-        pendingCalls.put(call.message.callId(), call);
+                new GroupMessage.Call(groupId, nextCallId++, request),
+                future,
+                nowMillis + timeout.toMillis(),
+                new ResendTimer());
+        pendingCalls.put(call.message().callId(), call);
         sendIfDue(call, nowMillis);
         scheduleScan();
     }
 
+    private void startWrite(
+            UUID groupId,
+            GroupRequest.Write header,
+            @Nullable WritePayload payload,
+            Duration timeout,
+            CompletableFuture<GroupReply> future) {
+        writeSenders
+                .computeIfAbsent(groupId, _ -> new WriteSender(loop, network, catalog, groupId, standingBytesByNode))
+                .addWrite(nextCallId++, header, payload, future, loop.getMonotonicMillis() + timeout.toMillis());
+        scheduleScan();
+    }
+
     private void scheduleScan() {
-        if (!isScanScheduled && !pendingCalls.isEmpty()) {
+        if (!isScanScheduled && !(pendingCalls.isEmpty() && writeSenders.isEmpty())) {
             isScanScheduled = true;
             loop.schedule(SCAN_INTERVAL, this::scanPendingCalls);
         }
@@ -109,23 +137,16 @@ public final class RoutingGroupClient implements GroupClient {
     private void scanPendingCalls() {
         isScanScheduled = false;
         long nowMillis = loop.getMonotonicMillis();
-        Set<Long> resentSessionIds = new HashSet<>();
+        writeSenders.values().forEach(sender -> sender.scanWrites(nowMillis));
+        writeSenders.values().removeIf(WriteSender::isIdle);
         for (PendingCall call : List.copyOf(pendingCalls.values())) {
-            if (nowMillis >= call.deadlineMillis) {
-                call.future.completeExceptionally(
-                        new TimeoutException("no answer from the primary of groupId=" + call.message.groupId()));
+            if (nowMillis >= call.deadlineMillis()) {
+                call.future()
+                        .completeExceptionally(
+                                createTimeoutException(call.message().groupId()));
             }
-            if (call.future.isDone()) {
-                pendingCalls.remove(call.message.callId());
-            } else if (call.isRefused && call.message.request() instanceof GroupRequest.Write write) {
-                // A write that kept its own delay would be a gap, at which the primary refuses all newer ones.
-                if (resentSessionIds.contains(write.sessionId())) {
-                    call.sendMillis = nowMillis;
-                }
-                sendIfDue(call, nowMillis);
-                if (!call.isRefused && write.isLarge()) {
-                    resentSessionIds.add(write.sessionId());
-                }
+            if (call.future().isDone()) {
+                pendingCalls.remove(call.message().callId());
             } else {
                 sendIfDue(call, nowMillis);
             }
@@ -134,20 +155,16 @@ public final class RoutingGroupClient implements GroupClient {
     }
 
     private void sendIfDue(PendingCall call, long nowMillis) {
-        Placement placement = catalog.findPlacement(call.message.groupId());
+        Placement placement = catalog.findPlacement(call.message().groupId());
         NodeId primary = placement == null ? null : placement.primary();
-        if (placement == null || primary == null || call.future.isDone()) {
+        if (placement == null || primary == null || call.future().isDone()) {
             return;
         }
-        long generation = network.getConnectionGeneration(primary.name());
-        if (placement.term() == call.term && generation == call.connectionGeneration && nowMillis < call.sendMillis) {
+        var route = new CallRoute(primary.name(), placement.term(), network.getConnectionGeneration(primary.name()));
+        if (!call.timer().isDue(route, nowMillis)) {
             return;
         }
-        call.isRefused = false;
-        call.term = placement.term();
-        call.connectionGeneration = generation;
-        call.sendMillis = nowMillis + call.resendDelayMillis;
-        call.resendDelayMillis = Math.min(MAX_RESEND_MILLIS, call.resendDelayMillis * 2);
-        network.send(primary.name(), call.message);
+        call.timer().recordSend(route, nowMillis);
+        network.send(primary.name(), call.message());
     }
 }

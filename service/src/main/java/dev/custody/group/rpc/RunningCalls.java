@@ -31,6 +31,12 @@ public final class RunningCalls {
                 .add(new CallKey(caller, call.callId()));
     }
 
+    public boolean containsWrite(NodeId caller, long callId) {
+        return callsByCategory
+                .getOrDefault(new Category(GroupRequest.Write.class, null, null), Set.of())
+                .contains(new CallKey(caller, callId));
+    }
+
     public boolean isEmpty() {
         return callsByCategory.isEmpty();
     }

@@ -3,6 +3,7 @@ package dev.custody.node.monitoring;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.rpc.WritePayload;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,14 @@ record MeteredGroupClient(GroupClient delegate, RequestCounters reads, RequestCo
         } else if (request instanceof GroupRequest.Read read) {
             reads.countOnReply(future, read.length());
         }
+        return future;
+    }
+
+    @Override
+    public CompletableFuture<GroupReply.Written> callWrite(
+            UUID groupId, GroupRequest.Write header, WritePayload payload, Duration timeout) {
+        CompletableFuture<GroupReply.Written> future = delegate.callWrite(groupId, header, payload, timeout);
+        writes.countOnReply(future, header.length());
         return future;
     }
 }

@@ -2,6 +2,9 @@ package dev.custody.group.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.Names;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -9,12 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-final class ReadQueueTest {
+final class ReadCreditsTest {
     private final Scheduler scheduler = new Scheduler(1);
-    private final ReadQueue queue = new ReadQueue(new SimulatedEventLoop(scheduler));
+    private final ReadCredits queue = new ReadCredits(new SimulatedEventLoop(scheduler));
     private final List<String> startedCallers = new ArrayList<>();
-    private final List<String> refusedCallers = new ArrayList<>();
-    private final List<ReadQueue.Reservation> reservations = new ArrayList<>();
+
+    private final List<Runnable> reservations = new ArrayList<>();
 
     @Test
     void servesOtherCallersBesideAStalledOne() {
@@ -38,32 +41,31 @@ final class ReadQueueTest {
     }
 
     @Test
-    void refusesAReadThatWaitedOverFiveSeconds() {
+    void startsAReadHoweverLongItHasWaited() {
         submitReads(32, "a", "a");
-        scheduler.runFor(Duration.ofSeconds(6));
+        scheduler.runFor(Duration.ofMinutes(1));
 
         releaseFirstReservation();
 
-        assertThat(startedCallers).containsExactly("a");
-        assertThat(refusedCallers).containsExactly("a");
+        assertThat(startedCallers).containsExactly("a", "a");
     }
 
     private void submitReads(int mebibytes, String... callerNames) {
         for (String name : callerNames) {
             queue.submitRead(
                     name,
+                    new Flow(TrafficClass.FOREGROUND, Names.deriveGroupId(name)),
                     mebibytes << 20,
                     reservation -> {
                         startedCallers.add(name);
                         reservations.add(reservation);
-                    },
-                    () -> refusedCallers.add(name));
+                    });
         }
         scheduler.runFor(Duration.ofMillis(10));
     }
 
     private void releaseFirstReservation() {
-        reservations.getFirst().releaseBytes();
+        reservations.getFirst().run();
         scheduler.runFor(Duration.ofMillis(10));
     }
 }

@@ -1,0 +1,49 @@
+# Credit for reads and writes
+
+## Problem
+
+Four expected-to-fail tests showed that healthy groups could wait without a bound. At the gateway, groups had no order, so small requests took all released memory, and stalled groups kept theirs.
+At the primary, a write beyond the budget was refused after its data had crossed the network, and was resent within 400 ms. Every unanswered write was also resent after 3 s.
+[Three earlier fixes](bugs/nbd-memory-starvation.md) had tried to guess which groups would stall.
+
+## Decision
+
+A fair order alone would let a request block everyone while it waits for a stalled holder. Giving memory back alone would leave no order. `CreditPool` has both, and serves the gateway's memory,
+the primary's writes and its reads. A small reserve beside each queue keeps light users fast during the 5 s in which a holder is not yet known to be stalled.
+
+## Options
+
+Only the chosen design was built. The others were rejected by reasoning.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Unit of write credit | An offer and a grant for each write, beyond 256 KiB of standing credit. The offer doubles as the probe after a timeout, and both messages are idempotent | A cumulative limit per session. It needs a second protocol to learn which write was lost, and idle sessions hold credit that must be revoked |
+| When the gateway reads a payload | When it has its own memory | Only with the primary's credit. The next header follows the payload, so a connection would get one write per round trip, and a slow client would hold the primary's memory |
+| Groups that are already stalled | `AwaitAdmission` stays, above 96 MiB, without its expiry | Spilling alone. A thousand held groups would each pass through the pool, at 160 MiB per 5 s |
+| Spilled data | One unsynced file per write, with a checksum | One file per shard needs an allocator. Closing the connection fails clients that do not reconnect |
+| A write that is being sent | Stays in memory and counted | Spilling it would free nothing, because its frame refers to the array |
+| A logged write | Is released once it is durable, when the store's cache may evict it | Releasing it after 5 s alone would let a slow disk collect 224 MiB per shard every 5 s |
+
+## What failed
+
+- A connection's next request queued while it still had one in progress, so it had no right to the reserve, and then stayed behind a stalled client of its group. The port of an old test showed it. The right is now granted when the connection's last request ends.
+- Each new offer of a refused write first doubled its timeout, up to 12 s. With 3% loss and 5% reordering, 200 writes did not finish in two minutes. A refusal now resets the timeout.
+- Found by reading: a write that is offered again queues behind later offers, whose grants cannot be used before it. The gateway now withdraws those with it.
+
+## Tests
+
+`WriteCreditOracle` checks in every simulated run that no data is sent twice under one grant. `FairShareTest` checks shares and latency.
+
+| Earlier test | Now |
+|---|---|
+| `HeldGroupsTest`, expected to fail | Passes unchanged |
+| `MemoryBudgetTest` | `ShardMemoryTest`. The shares have new values. A large request lets one more of a deep queue pass, which was waiting before it. The cases for expiring admissions and for visits of waiters ended with their mechanisms |
+| `WriteBudgetTest` | `FairShareTest.servesTheLargestWriteBesideManyStalledGroupsAndThenCompletesTheirs`, on real primaries, with 12 stalled groups in place of 100 accounts |
+| `QueuedWritesTest` | Counts transmissions until all writes have ended, since most now wait unsent. Its limit of 3 s for the last writes measured the simulated disk (12 to 40 MiB/s) and pacing, and failed for 7 of 16 seeds before this change. It now allows the primary 200 ms in all without a write |
+| `ReadQueueTest` | `ReadCreditsTest`. A read of a live disk is no longer refused after 5 s |
+
+## Limits
+
+- Nothing is spilled on a full volume.
+- Groups that stall together are found in rounds of 5 s, each of which frees one pool. The wait is bounded, but grows with their number.
+- `LogLimits` and `WriteAdmission` still pace the log. They limit a rate and other groups' sync time, which credit for memory does not replace.
