@@ -35,6 +35,6 @@ It is a wall-clock end time in ZooKeeper, because it must outlast controllers. A
 A run with 5 nodes and a `repair_delay` of 5 s cancelled each maintenance right after starting the node, and made 14 full copies where 6 were expected.
 The first guess was that the absence was timed during the maintenance too, so the delay now starts when the maintenance ends. That changed nothing: 14 again,
 and 6 to 16 in further runs. The controller's log then showed the node past its delay 2.4 s after it was ready. The other nodes published their unreachable
-nodes only every 5 s, and now publish a change at once.
+nodes only every 5 s, and now publish a change at once. One further run made 7 copies.
 
-With two of the 5 nodes killed, all groups accepted writes again after 5.0 to 6.5 s (4 runs, groups of 16 MiB), most of which is the ZooKeeper session's timeout.
+With two of the 5 nodes killed, all groups accepted writes again after 4.5 to 6.5 s (5 runs, groups of 16 MiB), most of which is the ZooKeeper session's timeout.

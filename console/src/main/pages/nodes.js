@@ -75,11 +75,10 @@ export function NodesPage({ session }) {
           renderCell: (node) => formatBytes(node.space?.free_bytes),
         },
         {
-          title: 'Console and API',
+          title: 'API and NBD',
           getValue: (node) => node.api_url,
-          renderCell: (node) => h('a', { href: node.api_url }, node.api_url),
+          renderCell: (node) => [h('a', { href: node.api_url }, node.api_url), h('br', null), node.nbd_url],
         },
-        { title: 'NBD', getValue: (node) => node.nbd_url },
       ],
     }),
     h(MissingReplicaTable, { polls }),
