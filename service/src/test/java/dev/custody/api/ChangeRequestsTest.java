@@ -167,6 +167,7 @@ class ChangeRequestsTest {
 
         listChangePaths().stream()
                 .filter(path -> !path.equals("/v1/region/recover"))
+                .map(path -> path.endsWith("/maintenance") ? path + "?duration_seconds=60" : path)
                 .forEach(path ->
                         api.expectError("POST", path, bodiesByPath.getOrDefault(path, "{}"), ApiError.Code.SUPERSEDED));
         api.expectError(
