@@ -10,6 +10,7 @@ import dev.custody.api.model.GroupView;
 import dev.custody.control.Region;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.security.Role;
@@ -111,6 +112,12 @@ final class GroupRoutes {
     }
 
     private GroupDiff diffGroup(String groupName) {
+        if (Names.isDrillName(groupName)) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "group \"%s\" is a drill, which is never mirrored and has no fork to compare with"
+                            .formatted(groupName));
+        }
         // An unavailable group fails here, and not after the comparison's long timeout.
         finder.findGroup(groupName, GroupCalls.COMMAND_TIMEOUT).requireStatus();
         GroupReply.Diff diff = calls.callGroup(groupName, new GroupRequest.DiffWithFork(), DIFF_TIMEOUT);

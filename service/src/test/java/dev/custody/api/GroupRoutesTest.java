@@ -224,6 +224,12 @@ class GroupRoutesTest {
     }
 
     @Test
+    void refusesDiffOfDrill() {
+        assertThat(api.expectError("GET", "/v1/groups/orders.drill/diff", "", ApiError.Code.REFUSED))
+                .contains("is a drill");
+    }
+
+    @Test
     void sumsDiffOverDisks() {
         api.createGroups("orders");
 

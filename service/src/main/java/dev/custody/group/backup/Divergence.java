@@ -12,7 +12,6 @@ import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
-import dev.custody.model.Names;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import java.time.Duration;
@@ -149,7 +148,7 @@ public final class Divergence {
         context.getLog().runUnderLease(() -> {
             GroupState state = context.getCommitted();
             CloneOrigin origin = state.getOrigin();
-            if (origin != null && !Names.isDrillName(context.getGroupName())) {
+            if (origin != null) {
                 respond.accept(new GroupReply.Diff(null, null, List.of(), origin.backupId()));
                 return;
             }
