@@ -1,12 +1,13 @@
 package dev.custody.group;
 
+import dev.custody.group.command.ReplicaRebuild;
 import dev.custody.group.backup.BackupExpiry;
 import dev.custody.group.backup.CloneBlocks;
 import dev.custody.group.backup.CloneCompletion;
 import dev.custody.group.backup.CloneRequests;
 import dev.custody.group.backup.CloneSource;
 import dev.custody.group.backup.Divergence;
-import dev.custody.group.backup.SnapshotDigests;
+import dev.custody.group.backup.SnapshotPins;
 import dev.custody.group.command.AuditExport;
 import dev.custody.group.command.AutomaticTakeover;
 import dev.custody.group.command.CustodyCommands;
@@ -81,7 +82,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final FailoverTarget failoverTarget;
     private final SpecChanges specs;
     private final Divergence divergence;
-    private final SnapshotDigests digests;
+    private final SnapshotPins snapshotPins;
     private final AuditExport audit;
     private final CloneSource cloneSource;
     private final CloneRequests cloneRequests;
@@ -122,7 +123,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.failoverTarget = new FailoverTarget(context, mirror);
         this.specs = new SpecChanges(context, mirror);
         this.divergence = new Divergence(context);
-        this.digests = new SnapshotDigests(context);
+        this.snapshotPins = new SnapshotPins(context);
         this.audit = new AuditExport(context, shard.context().audit());
         this.stallDetector = new StallDetector(context, mirror.getSender());
         this.describer = new GroupDescriber(
@@ -315,8 +316,9 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.GetResyncProgress progress ->
                 sendDescription(respond, () -> resyncs.describeProgress(progress));
             case GroupRequest.DiffWithFork _ -> divergence.diffWithFork(respond);
-            case GroupRequest.PinSnapshot pin -> digests.pinSnapshot(pin, respond);
-            case GroupRequest.DigestRange range -> digests.digestRange(range, respond);
+            case GroupRequest.PinSnapshot pin -> snapshotPins.pinSnapshot(pin, respond);
+            case GroupRequest.DigestRange _ -> throw new IllegalArgumentException("request=%s is served by SnapshotDigests".formatted(request));
+            case GroupRequest.RebuildReplicas rebuild -> ReplicaRebuild.rebuildReplicas(context, rebuild, respond);
             case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
             case GroupRequest.Release release -> commands.release(release, respond);
             case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);
@@ -397,7 +399,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         backupExpiry.advance(nowMillis);
         new StateLimits(context).trimHistory();
         divergence.compareNewBackups(nowMillis);
-        digests.releaseIdlePins(nowMillis);
+        snapshotPins.releaseIdlePins(nowMillis);
     }
 
     @Override

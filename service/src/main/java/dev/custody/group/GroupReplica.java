@@ -1,5 +1,7 @@
 package dev.custody.group;
 
+import java.util.List;
+import dev.custody.storage.CorruptDataException;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.peer.ArrivalTimes;
@@ -57,6 +59,14 @@ final class GroupReplica implements StateMachine {
                 : state.getChain().getOldest().layerId());
     }
 
+    GroupState getState() {
+        return state;
+    }
+
+    Layers getLayers() {
+        return layers;
+    }
+
     @Override
     public void apply(LogEntry entry) {
         GroupCommand command = CommandCodec.decodeCommand(entry.command());
@@ -66,6 +76,10 @@ final class GroupReplica implements StateMachine {
             if (state.getCustody().atFork()) {
                 shard.branchBudget().recordResyncChunk();
             }
+        }
+        if (command instanceof GroupCommand.RebuildReplicas(List<String> nodeNames)
+                && nodeNames.contains(shard.context().regionNetwork().getLocalNode().name())) {
+            shard.store().openGroup(groupId).reportDamage(new CorruptDataException("an operator has requested its rebuild at index=" + entry.index()));
         }
         notifyFailpoints(command);
         state.apply(entry.index(), command, new EntryEditor(layers, entry));

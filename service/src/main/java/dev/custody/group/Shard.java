@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
@@ -50,6 +51,7 @@ public final class Shard {
     private final RoutingGroupClient client;
     private final ReplicaManager replicaManager;
     private final ChunkRelay chunkRelay;
+    private final SnapshotDigests digests;
     private final LocalClients localClients = new LocalClients();
 
     public Shard(ShardContext context, ShardStore store, TransferScheduler transfers, NodeBranchLoad branchLoad) {
@@ -87,6 +89,7 @@ public final class Shard {
                 context.catalog(),
                 services.store(),
                 (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services));
+        this.digests = new SnapshotDigests(services, replicaManager);
         this.chunkRelay = new ChunkRelay(context.regionNetwork(), replicaManager, transfers);
     }
 
@@ -160,7 +163,9 @@ public final class Shard {
 
     private void handleCall(NodeId sender, GroupMessage.Call call) {
         GroupPrimary primary = services.primaries().get(call.groupId());
-        if (primary != null) {
+        if (call.request() instanceof GroupRequest.DigestRange range) {
+            digests.handleCall(sender, call, range);
+        } else if (primary != null) {
             primary.handleCall(sender, call);
         } else {
             context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(call.groupId(), call.callId()));

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import java.util.ArrayList;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
@@ -114,6 +115,15 @@ final class Primary implements Role, ReplicatedLog {
     @Override
     public List<String> listSuccessorNodes() {
         return Placements.listNames(followers.listSuccessors());
+    }
+
+    @Override
+    public List<String> listIntactNodes() {
+        List<String> nodeNames = new ArrayList<>(listSuccessorNodes());
+        if (!copy.isDamaged()) {
+            nodeNames.add(context.localNode().name());
+        }
+        return nodeNames;
     }
 
     @Override

@@ -89,7 +89,7 @@ public final class ReplicaManager {
     /** Must be called once, on the event loop. */
     public void start() {
         unplacedGroups.addAll(context.store().listGroups());
-        context.store().setDamageListener(this::handleDamage);
+        context.store().setDamageListener(this::reportDamage);
         network.registerHandler(ReplicationMessage.class, this::receiveMessage);
         context.catalog().addListener(this::updatePlacement);
         context.loop().scheduleRepeatedly(FailureDetector.TICK_INTERVAL, this::handleTick);
@@ -129,6 +129,18 @@ public final class ReplicaManager {
     /** Asks {@code nodeNames} what they hold of a group. The result has the reports that arrive within 5 s, by node. */
     public CompletableFuture<Map<String, CopyReport>> surveyCopies(Placement placement, List<String> nodeNames) {
         return context.surveys().collectReports(placement, nodeNames);
+    }
+
+    /** Returns the state machine of this node's replica, which is a new one after each rebuild. */
+    public @Nullable StateMachine findStateMachine(UUID groupId) {
+        Replica replica = replicas.get(groupId);
+        return replica == null ? null : replica.getCopy().getStateMachine();
+    }
+
+    /** Like {@link ReplicatedLog#reportDamage}, for a replica in any role. Returns whether a later read of it may succeed. */
+    public boolean reportDamage(UUID groupId, CorruptDataException cause) {
+        Replica replica = replicas.get(groupId);
+        return replica != null && replica.getRepairer().startRepair(cause);
     }
 
     /** Keeps {@code blocks} for the log entry that may refer to them. */
@@ -196,10 +208,6 @@ public final class ReplicaManager {
         }
         Placement placement = context.catalog().findPlacement(groupId);
         return placement == null ? null : new LogReport(groupId, placement.version(), 0, 0, 0, false, false, false);
-    }
-
-    private void handleDamage(UUID groupId, CorruptDataException cause) {
-        runOnReplica(groupId, replica -> replica.getRepairer().startRepair(cause));
     }
 
     private void handleTick() {

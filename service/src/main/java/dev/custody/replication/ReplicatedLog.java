@@ -51,6 +51,9 @@ public interface ReplicatedLog {
     /** Lists the live, undamaged in-sync followers, which can take the primary role. */
     List<String> listSuccessorNodes();
 
+    /** Lists those followers, and this node unless its replica is damaged. */
+    List<String> listIntactNodes();
+
     /** Lists the repairs of the running replicas that are not in sync. */
     List<RepairProgress> listRepairs();
 

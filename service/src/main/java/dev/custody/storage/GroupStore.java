@@ -44,5 +44,8 @@ public interface GroupStore {
     /** Starts to repair {@code damage}, which has {@link CorruptDataException#getDamagedBlocks}. The caller closes it. */
     BlockRepair startRepair(CorruptDataException damage);
 
+    /** Passes {@code damage} to the shard's listener, never inside this call. */
+    void reportDamage(CorruptDataException damage);
+
     HoleCheck getHoleCheck();
 }

@@ -360,6 +360,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/RangeDigest'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/rebuild:
+    post:
+      operationId: rebuildReplicas
+      summary: Replace the named nodes' replicas with copies of another in-sync replica
+      description: It returns once the request is durable, before the copies are complete.
+      parameters:
+        - $ref: '#/components/parameters/GroupName'
+        - $ref: '#/components/parameters/DryRun'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RebuildRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RebuildView'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/jobs:
     post:
       operationId: submitJob
@@ -1398,6 +1414,23 @@ components:
           type: [string, 'null']
           format: uuid
         disks: {type: array, items: {$ref: '#/components/schemas/DiskSpec'}}
+        replicas:
+          description: The nodes that hold or should hold the group, whether or not they are in sync
+          type: array
+          items: {type: string}
+    RebuildRequest:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: {type: array, items: {$ref: '#/components/schemas/Name'}}
+    RebuildView:
+      type: object
+      properties:
+        dry_run: {type: boolean}
+        group: {type: string}
+        nodes: {type: array, items: {type: string}}
+        source_nodes: {type: array, items: {type: string}}
     DigestRequest:
       type: object
       additionalProperties: false
@@ -1407,11 +1440,14 @@ components:
         disk: {$ref: '#/components/schemas/Name'}
         offset: {type: integer, format: int64, multipleOf: 4096}
         end_offset: {type: integer, format: int64}
+        node:
+          description: The node whose in-sync replica is read. By default it is the primary
+          type: [string, 'null']
     RangeDigest:
       type: object
       properties:
         sha256:
-          description: Null if a block of the range is damaged on every replica
+          description: Null if a block of the range is damaged, and no other replica can supply it
           type: [string, 'null']
         end_offset:
           description: The end of what was digested, which stops short after about 32 MiB of data

@@ -175,7 +175,7 @@ final class Administrator {
     private void verifySnapshot(SimulatedRegion region, String groupName) {
         callGroup(region, groupName, new GroupRequest.PinSnapshot(null), pinned -> {
             for (DiskSpec disk : pinned.disks()) {
-                var request = new GroupRequest.DigestRange(pinned.snapshotId(), disk.name(), 0, disk.sizeBytes());
+                var request = new GroupRequest.DigestRange(pinned.snapshotId(), disk.name(), 0, disk.sizeBytes(), null);
                 scheduler.schedule(
                         scheduler.drawDuration(Duration.ZERO, Duration.ofSeconds(10)),
                         () -> callGroup(region, groupName, request, digest -> checkDigest(request, digest)));

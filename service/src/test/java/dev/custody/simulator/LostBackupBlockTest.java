@@ -135,7 +135,7 @@ final class LostBackupBlockTest {
         checkOnlyLostRangeFails(north, GROUP_NAME, null);
         UUID snapshotId =
                 south.awaitReply(GROUP_NAME, new GroupRequest.PinSnapshot(null)).snapshotId();
-        var digest = new GroupRequest.DigestRange(snapshotId, LOST_RANGE.disk(), 0, DISK_BYTES);
+        var digest = new GroupRequest.DigestRange(snapshotId, LOST_RANGE.disk(), 0, DISK_BYTES, null);
         assertThat(south.awaitReply(GROUP_NAME, digest).error()).isEqualTo(DiskError.CORRUPT_DATA);
         pair.cutLink();
         south.forceTakeover(GROUP_NAME);

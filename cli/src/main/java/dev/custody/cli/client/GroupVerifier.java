@@ -1,17 +1,15 @@
 package dev.custody.cli.client;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
-
-import dev.custody.api.model.ApiError;
-import dev.custody.api.model.DigestRequest;
-import dev.custody.api.model.PinnedSnapshot;
-import dev.custody.api.model.RangeDigest;
-import dev.custody.model.DiskSpec;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.UUID;
-
-/** Compares one snapshot of a group in both regions by digests, and bisects a mismatch down to its blocks. */
+import static java.util.Objects.requireNonNull;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.concurrent.Future;
+/** Compares one snapshot of a group on all replicas of both regions by digests, and bisects a mismatch down to its blocks. */
 public final class GroupVerifier {
     /** The standby's snapshot changes every few seconds, and may do so between the two pins. */
     private static final int MAX_PIN_ATTEMPTS = 10;
@@ -19,90 +17,167 @@ public final class GroupVerifier {
     /** Bounds the time spent on a disk that differs everywhere. Later mismatches are reported unrefined. */
     private static final int MAX_BISECTION_COUNT = 20_000;
 
-    /** {@code equalDataBytes} is the allocated data found equal. */
-    public record Result(String group, UUID snapshot, long equalDataBytes, List<Range> differingRanges) {}
+    /**
+     * The comparison of one group.
+     *
+     * @param equalDataBytes the allocated data found equal
+     * @param replicas those that were compared to the end
+     */
+    public record Result(String group, UUID snapshot, long equalDataBytes, List<Range> differingRanges, List<Replica> replicas, List<UncomparedReplica> uncomparedReplicas) {}
 
-    /** Bytes that differ between the regions, or that {@code unreadableIn} cannot read on any replica. */
-    public record Range(String disk, long offsetBytes, long lengthBytes, List<String> unreadableIn) {}
+    public record Replica(String region, String node) {}
 
+    public record UncomparedReplica(String region, String node, String reason) {}
+
+    /** The replicas that have the same content in a range, or that cannot read it. */
+    public record Version(List<Replica> replicas, Content content) {}
+
+    public enum Content {
+        DATA,
+        ZEROES,
+        UNREADABLE
+    }
+
+    /** Bytes that differ between replicas, or that one cannot read. No replica in the regions {@code unreadableIn} can. */
+    public record Range(String disk, long offsetBytes, long lengthBytes, List<String> unreadableIn, List<Version> versions) {}
+
+    private final ClusterClient cluster;
     private final String groupName;
-    private final ApiClient firstRegion;
-    private final ApiClient secondRegion;
+    private final List<Replica> replicas = new ArrayList<>();
+    private final List<UncomparedReplica> uncomparedReplicas = new ArrayList<>();
     private final List<Range> differingRanges = new ArrayList<>();
     private int bisectionCount;
 
     private GroupVerifier(ClusterClient cluster, String groupName) {
+        this.cluster = cluster;
         this.groupName = groupName;
-        this.firstRegion = cluster.getRegion(cluster.listRegionNames().getFirst());
-        this.secondRegion = cluster.getRegion(cluster.listRegionNames().getLast());
     }
 
     /** Compares the standby's snapshot or, during a split, the fork. */
     public static Result verifyGroup(ClusterClient cluster, String groupName) {
-        return new GroupVerifier(cluster, groupName).compareRegions();
+        return new GroupVerifier(cluster, groupName).compareReplicas();
     }
 
-    private Result compareRegions() {
-        for (int attempt = 0; attempt < MAX_PIN_ATTEMPTS; attempt++) {
-            ApiClient proposer = attempt % 2 == 0 ? firstRegion : secondRegion;
-            ApiClient other = attempt % 2 == 0 ? secondRegion : firstRegion;
-            PinnedSnapshot pinned = proposer.pinSnapshot(groupName, null);
-            UUID snapshot = pinned.snapshot();
-            if (snapshot != null && other.pinSnapshot(groupName, snapshot).snapshot() != null) {
-                long dataBytes = 0;
-                for (DiskSpec disk : pinned.disks()) {
-                    dataBytes += compareRange(new DigestRequest(snapshot, disk.name(), 0, disk.sizeBytes()));
-                }
-                return new Result(groupName, snapshot, dataBytes, List.copyOf(differingRanges));
+    private Result compareReplicas() {
+        PinnedSnapshot pinned = pinCommonSnapshot();
+        UUID snapshot = requireNonNull(pinned.snapshot());
+        long dataBytes = 0;
+        for (DiskSpec disk : pinned.disks()) {
+            dataBytes += compareRange(new DigestRequest(snapshot, disk.name(), 0, disk.sizeBytes(), null));
+        }
+        return new Result(groupName, snapshot, dataBytes, differingRanges, replicas, uncomparedReplicas);
+    }
+
+    /** Also fills {@link #replicas}. */
+    private PinnedSnapshot pinCommonSnapshot() {
+        List<ApiClient> regions = cluster.listRegions();
+        for (int attempt = 0; attempt < MAX_PIN_ATTEMPTS; attempt++, regions = regions.reversed()) {
+            PinnedSnapshot proposed = regions.getFirst().pinSnapshot(groupName, null);
+            if (proposed.snapshot() == null) {
+                continue;
+            }
+            PinnedSnapshot confirmed = regions.getLast().pinSnapshot(groupName, proposed.snapshot());
+            if (confirmed.snapshot() != null) {
+                addReplicas(regions.getFirst(), proposed);
+                addReplicas(regions.getLast(), confirmed);
+                return confirmed;
             }
         }
         throw new ApiException(
                 ApiError.Code.REFUSED,
-                "the regions hold no common snapshot of group %s; see custody group show %s"
-                        .formatted(groupName, groupName));
+                "the regions hold no common snapshot of group %s; see custody group show %s".formatted(groupName, groupName));
+    }
+
+    private void addReplicas(ApiClient region, PinnedSnapshot pinned) {
+        pinned.replicas().forEach(node -> replicas.add(new Replica(region.getRegionName(), node)));
     }
 
     /** Returns the allocated bytes found equal. */
     private long compareRange(DigestRequest range) {
         long dataBytes = 0;
         for (long offset = range.offset(); offset < range.endOffset(); ) {
-            RangeDigest first = firstRegion.digestRange(groupName, narrowRange(range, offset, range.endOffset()));
-            DigestRequest part = narrowRange(range, offset, first.endOffset());
-            RangeDigest second = secondRegion.digestRange(groupName, part);
-            List<String> unreadableIn = new ArrayList<>();
-            if (first.sha256() == null) {
-                unreadableIn.add(firstRegion.getRegionName());
+            Map<RangeDigest, List<Replica>> digests = readDigests(narrowRange(range, offset, range.endOffset()));
+            if (digests.isEmpty()) {
+                break;
             }
-            if (second.sha256() == null) {
-                unreadableIn.add(secondRegion.getRegionName());
-            }
-            boolean isEqual = unreadableIn.isEmpty() && first.equals(second);
-            dataBytes += isEqual ? first.dataBytes() : locateDifferences(part, unreadableIn);
-            offset = first.endOffset();
+            RangeDigest shortest = Collections.min(digests.keySet(), Comparator.comparingLong(RangeDigest::endOffset));
+            dataBytes += digests.size() == 1 && shortest.sha256() != null
+                    ? shortest.dataBytes()
+                    : locateDifferences(narrowRange(range, offset, shortest.endOffset()), digests);
+            offset = shortest.endOffset();
         }
         return dataBytes;
     }
 
-    private long locateDifferences(DigestRequest range, List<String> unreadableIn) {
+    /** Asks all replicas at once, and groups them by their answers. One that does not answer is not asked again. */
+    private Map<RangeDigest, List<Replica>> readDigests(DigestRequest range) {
+        Map<Replica, Future<RangeDigest>> tasks = new LinkedHashMap<>();
+        for (Replica replica : replicas) {
+            var request = new DigestRequest(range.snapshot(), range.disk(), range.offset(), range.endOffset(), replica.node());
+            tasks.put(replica, BackgroundTasks.EXECUTOR.submit(() -> cluster.getRegion(replica.region()).digestRange(groupName, request)));
+        }
+        Map<RangeDigest, List<Replica>> digests = new LinkedHashMap<>();
+        tasks.forEach((replica, task) -> {
+            try {
+                digests.computeIfAbsent(BackgroundTasks.awaitResult(task), _ -> new ArrayList<>()).add(replica);
+            } catch (ApiException exception) {
+                replicas.remove(replica);
+                uncomparedReplicas.add(new UncomparedReplica(replica.region(), replica.node(), String.valueOf(exception.getMessage())));
+            }
+        });
+        return digests;
+    }
+
+    private long locateDifferences(DigestRequest range, Map<RangeDigest, List<Replica>> digests) {
         long blockCount = Math.ceilDiv(range.endOffset() - range.offset(), BLOCK_BYTES);
-        if (blockCount > 1 && bisectionCount++ < MAX_BISECTION_COUNT) {
+        if (blockCount > 1 && !isAllDataOrAllZeroes(range, digests.keySet()) && bisectionCount++ < MAX_BISECTION_COUNT) {
             long middleOffset = range.offset() + blockCount / 2 * BLOCK_BYTES;
             return compareRange(narrowRange(range, range.offset(), middleOffset))
                     + compareRange(narrowRange(range, middleOffset, range.endOffset()));
         }
+        addDifference(range, digests.entrySet().stream()
+                .map(entry -> new Version(entry.getValue(), classifyContent(entry.getKey())))
+                .toList());
+        return 0;
+    }
+
+    /** Returns whether every block differs in the same way, as where a file was truncated, so that bisecting finds nothing more. */
+    private static boolean isAllDataOrAllZeroes(DigestRequest range, Set<RangeDigest> digests) {
+        return digests.stream().allMatch(digest -> digest.sha256() != null && digest.endOffset() == range.endOffset())
+                && digests.stream().map(RangeDigest::dataBytes).sorted().toList().equals(List.of(0L, range.endOffset() - range.offset()));
+    }
+
+    private void addDifference(DigestRequest range, List<Version> versions) {
         long startOffset = range.offset();
         Range previous = differingRanges.isEmpty() ? null : differingRanges.getLast();
         if (previous != null
                 && previous.disk().equals(range.disk())
-                && previous.unreadableIn().equals(unreadableIn)
+                && previous.versions().equals(versions)
                 && previous.offsetBytes() + previous.lengthBytes() == startOffset) {
             startOffset = differingRanges.removeLast().offsetBytes();
         }
-        differingRanges.add(new Range(range.disk(), startOffset, range.endOffset() - startOffset, unreadableIn));
-        return 0;
+        List<String> unreadableIn = new ArrayList<>(listRegions(versions, content -> content == Content.UNREADABLE));
+        unreadableIn.removeAll(listRegions(versions, content -> content != Content.UNREADABLE));
+        differingRanges.add(new Range(range.disk(), startOffset, range.endOffset() - startOffset, unreadableIn, versions));
+    }
+
+    private static List<String> listRegions(List<Version> versions, Predicate<Content> filter) {
+        return versions.stream()
+                .filter(version -> filter.test(version.content()))
+                .flatMap(version -> version.replicas().stream())
+                .map(Replica::region)
+                .distinct()
+                .toList();
+    }
+
+    private static Content classifyContent(RangeDigest digest) {
+        if (digest.sha256() == null) {
+            return Content.UNREADABLE;
+        }
+        return digest.dataBytes() == 0 ? Content.ZEROES : Content.DATA;
     }
 
     private static DigestRequest narrowRange(DigestRequest range, long offset, long endOffset) {
-        return new DigestRequest(range.snapshot(), range.disk(), offset, endOffset);
+        return new DigestRequest(range.snapshot(), range.disk(), offset, endOffset, null);
     }
 }

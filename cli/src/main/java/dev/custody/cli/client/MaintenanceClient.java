@@ -1,5 +1,7 @@
 package dev.custody.cli.client;
 
+import dev.custody.api.model.RebuildRequest;
+import dev.custody.api.model.RebuildView;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.NodeChangeView;
@@ -64,6 +66,11 @@ public final class MaintenanceClient {
     public GroupRecoveryView recoverGroups(GroupRecoveryRequest request, boolean dryRun) {
         return retrier.retryRequest(() ->
                 region.sendChange("/v1/groups/recover?dry_run=" + dryRun, request, GroupRecoveryView.class, dryRun));
+    }
+
+    public RebuildView rebuildReplicas(String groupName, List<String> nodeNames, boolean dryRun) {
+        String path = "/v1/groups/%s/rebuild?dry_run=%s".formatted(Names.checkName("group", groupName), dryRun);
+        return retrier.retryRequest(() -> region.sendChange(path, new RebuildRequest(nodeNames), RebuildView.class, dryRun));
     }
 
     public RegionRecoveryView recoverRegion(List<String> lostMembers, @Nullable String confirmedRisk, boolean dryRun) {

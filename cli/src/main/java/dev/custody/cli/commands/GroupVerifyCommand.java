@@ -1,5 +1,16 @@
 package dev.custody.cli.commands;
 
+import dev.custody.api.model.ApiError;
+import java.util.ArrayList;
+import dev.custody.cli.client.MergedGroup;
+import java.util.Collections;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import dev.custody.cli.client.GroupVerifier.Content;
+import dev.custody.cli.client.GroupVerifier.Replica;
+import dev.custody.cli.client.GroupVerifier.Version;
+import dev.custody.cli.client.GroupVerifier.Range;
+import dev.custody.cli.client.GroupVerifier.Result;
 import static dev.custody.model.Units.formatBytes;
 
 import dev.custody.cli.ExitCode;
@@ -11,43 +22,75 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "verify", description = "Compare both regions' data at one snapshot, while servers keep writing.")
+@Command(name = "verify", description = "Compare all replicas in both regions at one snapshot, while servers keep writing.")
 final class GroupVerifyCommand extends ClusterCommand {
     @Mixin
     private SelectionOptions selectionOptions;
 
     @Override
     int runCommand(ClusterClient cluster) {
-        List<GroupVerifier.Result> results = cluster.selectGroups(selectionOptions.requireSelection()).groups().stream()
-                .map(group -> GroupVerifier.verifyGroup(cluster, group.name()))
-                .toList();
-        output.printResult(
-                Map.of("groups", results),
-                () -> results.stream().map(GroupVerifyCommand::formatResult).collect(Collectors.joining("\n")));
-        return results.stream().allMatch(result -> result.differingRanges().isEmpty()) ? ExitCode.DONE : ExitCode.ERROR;
-    }
-
-    private static String formatResult(GroupVerifier.Result result) {
-        if (result.differingRanges().isEmpty()) {
-            return "%s: identical at snapshot %s (%s of data)"
-                    .formatted(result.group(), result.snapshot(), formatBytes(result.equalDataBytes()));
+        List<Result> results = new ArrayList<>();
+        Map<String, String> failures = new TreeMap<>();
+        for (MergedGroup group : cluster.selectGroups(selectionOptions.requireSelection()).groups()) {
+            try {
+                results.add(GroupVerifier.verifyGroup(cluster, group.name()));
+            } catch (ApiException exception) {
+                if (exception.getCode() != ApiError.Code.REFUSED && exception.getCode() != ApiError.Code.UNKNOWN_GROUP) {
+                    throw exception;
+                }
+                failures.put(group.name(), String.valueOf(exception.getMessage()));
+            }
         }
-        String ranges = result.differingRanges().stream()
-                .map(range -> "  %s: %d bytes at offset %d%s%n"
-                        .formatted(
-                                range.disk(),
-                                range.lengthBytes(),
-                                range.offsetBytes(),
-                                range.unreadableIn().isEmpty()
-                                        ? ""
-                                        : ", unreadable in " + String.join(" and ", range.unreadableIn())))
-                .collect(Collectors.joining());
-        return "%s: differs or is unreadable at snapshot %s%n%s%s"
-                .formatted(result.group(), result.snapshot(), ranges, formatRemedy(result));
+        output.printResult(
+                new TreeMap<>(Map.of("groups", results, "uncompared_groups", failures)),
+                () -> Stream.concat(
+                                results.stream().map(GroupVerifyCommand::formatResult),
+                                failures.entrySet().stream().map(failure -> "%s: not compared: %s".formatted(failure.getKey(), failure.getValue())))
+                        .collect(Collectors.joining("\n")));
+        if (!failures.isEmpty() || results.stream().anyMatch(result -> !result.differingRanges().isEmpty())) {
+            return ExitCode.ERROR;
+        }
+        return results.stream().allMatch(result -> result.uncomparedReplicas().isEmpty()) ? ExitCode.DONE : ExitCode.INCOMPLETE;
     }
 
-    /** A reseed needs a source that can read every block. */
-    private static String formatRemedy(GroupVerifier.Result result) {
+    private static String formatResult(Result result) {
+        List<String> lines = new ArrayList<>(List.of(formatSummary(result)));
+        result.uncomparedReplicas().forEach(replica -> lines.add("  %s in %s was not compared: %s".formatted(replica.node(), replica.region(), replica.reason())));
+        for (Range range : result.differingRanges()) {
+            lines.add("  %s: %d bytes at offset %d".formatted(range.disk(), range.lengthBytes(), range.offsetBytes()));
+            range.versions().forEach(version -> lines.add("    %s on %s".formatted(
+                    Formats.formatEnum(version.content()),
+                    version.replicas().stream().map(replica -> replica.region() + "/" + replica.node()).collect(Collectors.joining(", ")))));
+        }
+        if (!result.differingRanges().isEmpty()) {
+            lines.add(formatRemedy(result));
+        }
+        return String.join("\n", lines);
+    }
+
+    private static String formatSummary(Result result) {
+        if (!result.differingRanges().isEmpty()) {
+            return "%s: differs or is unreadable at snapshot %s".formatted(result.group(), result.snapshot());
+        }
+        return "%s: %s at snapshot %s (%s of data) on %d replicas".formatted(
+                result.group(),
+                result.uncomparedReplicas().isEmpty() ? "identical" : "incomplete; no difference",
+                result.snapshot(),
+                formatBytes(result.equalDataBytes()),
+                result.replicas().size());
+    }
+
+    /** A region's replicas must agree before it can be the source of a reseed, which also needs every block to be readable. */
+    private static String formatRemedy(Result result) {
+        List<String> inconsistentRegions = result.differingRanges().stream()
+                .flatMap(GroupVerifyCommand::listInconsistentRegions)
+                .distinct()
+                .toList();
+        if (!inconsistentRegions.isEmpty()) {
+            return inconsistentRegions.stream()
+                    .map(region -> "To replace the wrong replicas in %s: custody group rebuild %s --region %s --node NODE[,NODE]".formatted(region, result.group(), region))
+                    .collect(Collectors.joining("\n"));
+        }
         List<String> damagedRegions = result.differingRanges().stream()
                 .flatMap(range -> range.unreadableIn().stream())
                 .distinct()
@@ -58,5 +101,13 @@ final class GroupVerifyCommand extends ClusterCommand {
         }
         return "To replace the bad copy, if it is the standby: custody resync %s --stand-down %s --reseed%nIf it is active, overwrite or trim the ranges, or first take over in the other region."
                 .formatted(result.group(), damagedRegions.isEmpty() ? "REGION" : damagedRegions.getFirst());
+    }
+
+    /** Lists the regions that have more than one version of the range. */
+    private static Stream<String> listInconsistentRegions(Range range) {
+        List<String> regions = range.versions().stream()
+                .flatMap(version -> version.replicas().stream().map(Replica::region).distinct())
+                .toList();
+        return regions.stream().filter(region -> Collections.frequency(regions, region) > 1);
     }
 }

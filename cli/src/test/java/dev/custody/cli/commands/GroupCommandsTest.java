@@ -99,32 +99,6 @@ class GroupCommandsTest {
         assertThat(result.stderr()).contains(expectedError);
     }
 
-    @ParameterizedTest
-    @CsvSource(textBlock = """
-            # northDigest, southDigest, expectedAdvice, suggestsReseed
-            aa, bb, --stand-down REGION, true
-            aa,   , --stand-down south,  true
-              , bb, --stand-down north,  true
-              ,   , Overwrite or trim,   false
-            """)
-    void suggestsReseedOnlyFromReadableCopy(
-            String northDigest, String southDigest, String expectedAdvice, boolean suggestsReseed) {
-        cluster.setGroups(
-                List.of(createView("a", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)),
-                List.of(createView("a", CustodyState.STANDBY, 1, Protection.UNKNOWN, null)));
-        var pinned = new PinnedSnapshot(new UUID(0, 1), List.of(new DiskSpec("data", 4096)));
-        cluster.north.setHandler("/v1/groups/a/pins", _ -> pinned);
-        cluster.south.setHandler("/v1/groups/a/pins", _ -> pinned);
-        cluster.north.setHandler("/v1/groups/a/digest", _ -> new RangeDigest(northDigest, 4096, 0));
-        cluster.south.setHandler("/v1/groups/a/digest", _ -> new RangeDigest(southDigest, 4096, 0));
-
-        FakeCluster.Result result = cluster.runCommand("group verify a");
-
-        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
-        assertThat(result.stdout()).contains(expectedAdvice);
-        assertThat(result.stdout().contains("--reseed")).isEqualTo(suggestsReseed);
-    }
-
     @Test
     void reportsRegionThatDoesNotAnswerAsNull() throws IOException {
         cluster.north.crashNode();

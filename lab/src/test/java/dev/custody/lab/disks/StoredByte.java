@@ -69,6 +69,15 @@ record StoredByte(Path file, long position, byte value) {
         return locateByte(checksumFile, (position / BLOCK_BYTES + 1) * Long.BYTES - 1);
     }
 
+    /** Zeroes this block of a base file and gives it a hole marker, so that reads of it succeed. */
+    void replaceBlockWithHole() throws IOException {
+        try (FileChannel data = FileChannel.open(file, StandardOpenOption.WRITE);
+                FileChannel checksums = FileChannel.open(locateChecksum().file(), StandardOpenOption.WRITE)) {
+            data.write(ByteBuffer.allocate(BLOCK_BYTES), position);
+            checksums.write(ByteBuffer.allocate(Long.BYTES).putLong(0, 'H'), position / BLOCK_BYTES * Long.BYTES);
+        }
+    }
+
     StoredByte flipBit() throws IOException {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.wrap(new byte[] {(byte) (value ^ 1)}), position);

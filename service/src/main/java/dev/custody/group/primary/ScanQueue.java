@@ -8,9 +8,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
 
-/** Runs a shard's long scans in turn, one bounded step per task, so that other work on the loop is not held up. */
+/** Runs the bounded steps of a shard's long scans one at a time, in order of arrival. A step adds its successor. */
 public final class ScanQueue {
-    /** A step may wait for a cold disk, and the loop's time is what bounds a resync on a fast link. */
+    public interface Step {
+        /** Runs {@code endStep} exactly once, when the step's background reads have ended. */
+        void startStep(Runnable endStep);
+    }
+
     private static final DutyCycle RESYNC_DUTY_CYCLE = new DutyCycle(5, 1_000);
 
     /** The node's other shards may still be receiving, and their commits wait behind a scan's reads on the same disk. */
@@ -18,7 +22,8 @@ public final class ScanQueue {
 
     private final EventLoop loop;
     private final ShardStore store;
-    private final Deque<BooleanSupplier> scans = new ArrayDeque<>();
+    private final Deque<Step> steps = new ArrayDeque<>();
+    private boolean isRunning;
     private long yieldUntilMillis = Long.MIN_VALUE;
 
     public ScanQueue(EventLoop loop, ShardStore store) {
@@ -26,15 +31,26 @@ public final class ScanQueue {
         this.loop = loop;
     }
 
-    /** Calls {@code step} repeatedly until it returns false. */
-    void startScan(BooleanSupplier step) {
-        if (scans.isEmpty()) {
-            loop.execute(this::runStep);
+    /** Starts {@code step} later, never inside this call. */
+    public void addStep(Step step) {
+        steps.addLast(step);
+        if (!isRunning) {
+            isRunning = true;
+            loop.execute(this::startNextStep);
         }
-        scans.addLast(step);
     }
 
-    /** Limits the scans to a twentieth of the loop's time, until {@link #RESYNC_IDLE_MILLIS} after the last call. */
+    /** Calls {@code step} repeatedly until it returns false. */
+    void startScan(BooleanSupplier step) {
+        addStep(endStep -> {
+            if (step.getAsBoolean()) {
+                startScan(step);
+            }
+            endStep.run();
+        });
+    }
+
+    /** Limits the scans to a twentieth of the time, until {@link #RESYNC_IDLE_MILLIS} after the last call. */
     public void yieldToResync() {
         yieldUntilMillis = loop.getMonotonicMillis() + RESYNC_IDLE_MILLIS;
     }
@@ -44,21 +60,19 @@ public final class ScanQueue {
         store.recordBulkTransfer();
     }
 
-    private void runStep() {
-        long startMillis = loop.getMonotonicMillis();
-        // The scan stays queued during its step, so that a scan started by it schedules no second task.
-        BooleanSupplier step = scans.getFirst();
-        if (step.getAsBoolean()) {
-            scans.addLast(step);
+    private void startNextStep() {
+        isRunning = !steps.isEmpty();
+        if (!isRunning) {
+            return;
         }
-        scans.removeFirst();
-        if (!scans.isEmpty()) {
+        long startMillis = loop.getMonotonicMillis();
+        steps.removeFirst().startStep(() -> {
             long nowMillis = loop.getMonotonicMillis();
             long pauseMillis = nowMillis < yieldUntilMillis || store.hasBulkTransfer()
                     ? RESYNC_DUTY_CYCLE.computePauseMillis(nowMillis - startMillis)
                     : 0;
             // A timer runs after the sockets are polled. A chain of queued tasks would keep them waiting for a second.
-            loop.schedule(Duration.ofMillis(pauseMillis), this::runStep);
-        }
+            loop.schedule(Duration.ofMillis(pauseMillis), this::startNextStep);
+        });
     }
 }

@@ -154,6 +154,10 @@ public sealed interface GroupReply {
             @Wire(4) long dataBytes)
             implements GroupReply {}
 
+    /** The intact in-sync members from which a rebuild can copy. If there is none, it was refused. */
+    @Wire(161)
+    record RebuildSources(@Wire(1) List<String> sourceNodes) implements GroupReply {}
+
     @Wire(6)
     record Acknowledged() implements GroupReply {}
 

@@ -1,5 +1,6 @@
 package dev.custody.group.rpc;
 
+import java.util.Objects;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.Catalog;
@@ -160,11 +161,12 @@ public final class RoutingGroupClient implements GroupClient {
         if (placement == null || primary == null || call.future().isDone()) {
             return;
         }
-        var route = new CallRoute(primary.name(), placement.term(), network.getConnectionGeneration(primary.name()));
+        String nodeName = Objects.requireNonNullElse(call.message().request().replicaNode(), primary.name());
+        var route = new CallRoute(nodeName, placement.term(), network.getConnectionGeneration(nodeName));
         if (!call.timer().isDue(route, nowMillis)) {
             return;
         }
         call.timer().recordSend(route, nowMillis);
-        network.send(primary.name(), call.message());
+        network.send(nodeName, call.message());
     }
 }

@@ -100,7 +100,7 @@ public record AuditedChange(
             case GroupCommand.Create create -> create.audit();
             case GroupCommand.ChangeSpec change -> change.audit();
             // The trail has the API request for these.
-            case GroupCommand.SetResyncPriority _, GroupCommand.ConfirmSpec _ -> null;
+            case GroupCommand.SetResyncPriority _, GroupCommand.RebuildReplicas _, GroupCommand.ConfirmSpec _ -> null;
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,

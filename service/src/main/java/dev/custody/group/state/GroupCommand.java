@@ -445,6 +445,10 @@ public sealed interface GroupCommand {
     @Stored("PinSnapshot")
     record PinSnapshot(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
 
+    /** Each of these nodes that applies it marks its replica as damaged. It does not change the group's state. */
+    @Stored("RebuildReplicas")
+    record RebuildReplicas(@Stored("nodeNames") List<String> nodeNames) implements GroupCommand {}
+
     @Stored("UnpinSnapshot")
     record UnpinSnapshot(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
 
