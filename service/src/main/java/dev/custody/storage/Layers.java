@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  * <p>A background query answers for the moment of its call, even if the layers change before it completes. Exactly one
  * of its result and damage callbacks runs, on the event loop and never inside the call.
  */
-public interface Layers {
+public interface Layers extends BlockingQueries {
     /** Stands for a group of zeroes. It is not a layer of the tree. */
     long EMPTY = -1;
 
@@ -63,19 +63,11 @@ public interface Layers {
     void retainLayers(Set<Long> layerIds);
 
     /**
-     * Lists the extents in {@code [startAddress, endAddress)} written between the two layers, reading no data. It always
-     * makes progress, and stops early after {@code maxExtentCount} extents or a comparable amount of work. It may
-     * block the event loop.
+     * Runs {@code work}, whose queries depend on each other, as one background query. It may list the changes of {@code query}
+     * from its start address, read {@code layerId} within those, and read {@code baseLayerId} anywhere. In a view of {@link
+     * #markLostBlocks}, the first read of a lost block aborts {@code work}; {@code onEnd} then runs, and the next call gets a marker.
      */
-    ExtentSlice listChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount);
-
-    /**
-     * Reads the extents of {@link #listChanges} as they are in {@code layerId}, verifying checksums. It always makes
-     * progress, and stops early at {@code maxBlockCount} data blocks or extents. It may block the event loop.
-     *
-     * @throws CorruptDataException if stored data fails its checksum
-     */
-    BlockSlice readChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount);
+    void runQueriesInBackground(Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage);
 
     /** Like {@link #listChanges}, without blocking. It ignores the query's {@code maxBlockCount}. */
     void listChangesInBackground(Query query, Consumer<ExtentSlice> onSlice, Consumer<CorruptDataException> onDamage);

@@ -44,6 +44,7 @@ public final class InMemoryVolume implements Volume {
     private long maxFreeBytes = Long.MAX_VALUE;
     private long remainingChangeCount = Long.MAX_VALUE;
     private Runnable writeListener = () -> {};
+    private Runnable accessListener = () -> {};
     private long readByteCount;
     private long flippedByteReadCount;
     private long cacheLookupCount;
@@ -122,6 +123,11 @@ public final class InMemoryVolume implements Volume {
     /** Runs {@code listener} before each write. */
     public void setWriteListener(Runnable listener) {
         writeListener = listener;
+    }
+
+    /** Runs {@code listener} at each access to a file, and at each measurement of the space. */
+    public void setAccessListener(Runnable listener) {
+        accessListener = listener;
     }
 
     public long getAllocatedBytes() {
@@ -260,15 +266,18 @@ public final class InMemoryVolume implements Volume {
 
     @Override
     public long getFreeBytes() {
+accessListener.run();
         return Math.clamp(capacityBytes - getAllocatedBytes(), 0, maxFreeBytes);
     }
 
     @Override
     public long getCapacityBytes() {
+accessListener.run();
         return capacityBytes;
     }
 
     private InMemoryFile getFile(String name) {
+accessListener.run();
         InMemoryFile file = files.get(name);
         if (file == null) {
             throw new CorruptDataException("file=%s is missing".formatted(name));

@@ -32,6 +32,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private boolean killed;
     private boolean paused;
     private boolean dispatchScheduled;
+    private boolean isOnLoopThread;
 
     public SimulatedEventLoop(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -60,6 +61,11 @@ public final class SimulatedEventLoop implements EventLoop {
     /** Returns the scheduler's time at the last {@link #resume}, or -1. */
     public long getResumeMillis() {
         return resumeMillis;
+    }
+
+    /** Returns whether the caller runs in a task of this loop, and not in its background work or in the test. */
+    public boolean isOnLoopThread() {
+        return isOnLoopThread;
     }
 
     public boolean isKilled() {
@@ -116,6 +122,7 @@ public final class SimulatedEventLoop implements EventLoop {
     public <T> void runInBackground(Supplier<T> work, Consumer<T> callback) {
         schedule(drawBackgroundDelay(), () -> {
             long previousCount = holdCounter.getAsLong();
+isOnLoopThread = false;
             T result = work.get();
             if (holdCounter.getAsLong() == previousCount) {
                 schedule(drawBackgroundDelay(), () -> callback.accept(result));
@@ -155,7 +162,9 @@ public final class SimulatedEventLoop implements EventLoop {
     private void dispatchTask() {
         dispatchScheduled = false;
         if (isRunning()) {
+isOnLoopThread = true;
             tasks.remove().run();
+isOnLoopThread = false;
             scheduleDispatch();
         }
     }

@@ -1,5 +1,7 @@
 package dev.custody.group.backup;
 
+import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
 import dev.custody.group.primary.ChangeCounter;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.DiskError;
@@ -31,6 +33,8 @@ public final class Divergence {
     private static final Duration COUNT_TIMEOUT = Duration.ofMillis(750);
 
     private static final long NOT_SCHEDULED = Long.MIN_VALUE;
+
+    private enum ComparisonEnd {FINISHED, OUTDATED, REPAIR_PENDING, CORRUPT}
 
     private record LayerPair(long forkLayerId, long headLayerId) {}
 
@@ -160,18 +164,18 @@ public final class Divergence {
             }
             LayerComparison comparison = new LayerComparison(
                     context.getLayers(), layout, fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
-            context.startScan(() -> {
-                if (!fork.equals(state.findLikelyFork())) {
-                    diffWithFork(respond);
-                    return false;
-                }
-                return runStep(
-                        comparison,
-                        state.getChain().getHeadLayerId(),
-                        () -> respond.accept(
-                                new GroupReply.Diff(null, fork.snapshot().id(), comparison.listResults(), null)),
-                        error -> respond.accept(new GroupReply.Diff(error, null, List.of(), null)));
-            });
+            runComparison(
+                    comparison,
+                    () -> state.getChain().getHeadLayerId(),
+                    () -> fork.equals(state.findLikelyFork()),
+                    end -> {
+                        switch (end) {
+                            case FINISHED -> respond.accept(new GroupReply.Diff(null, fork.snapshot().id(), comparison.listResults(), null));
+                            case OUTDATED -> diffWithFork(respond);
+                            case REPAIR_PENDING -> respond.accept(new GroupReply.Diff(DiskError.REPAIR_PENDING, null, List.of(), null));
+                            case CORRUPT -> respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of(), null));
+                        }
+                    });
         });
     }
 
@@ -196,14 +200,18 @@ public final class Divergence {
                             .sum()));
             context.getLog().runAfterCommit(() -> isComparingBackup = false);
         };
-        Consumer<DiskError> retryAfterRepair =
-                _ -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
-        context.startScan(() -> {
-            // A backup that is deleted and copied back has the same ID and other layers.
-            isComparingBackup =
-                    hasSameLayers(context.getCommitted(), backup) && hasSameLayers(context.getProposed(), backup);
-            return isComparingBackup && runStep(comparison, backup.layerId(), logResult, retryAfterRepair);
-        });
+        runComparison(
+                comparison,
+                backup::layerId,
+                // A backup that is deleted and copied back has the same ID and other layers.
+                () -> hasSameLayers(context.getCommitted(), backup) && hasSameLayers(context.getProposed(), backup),
+                end -> {
+                    switch (end) {
+                        case FINISHED -> logResult.run();
+                        case OUTDATED -> isComparingBackup = false;
+                        case REPAIR_PENDING, CORRUPT -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
+                    }
+                });
     }
 
     private static boolean hasSameLayers(GroupState state, StoredBackup backup) {
@@ -213,18 +221,27 @@ public final class Divergence {
                 && current.forkLayerId() == backup.forkLayerId();
     }
 
-    private boolean runStep(
-            LayerComparison comparison, long layerId, Runnable onFinished, Consumer<DiskError> onCorruption) {
-        try {
-            if (comparison.compareNextRanges(layerId)) {
-                return true;
+    /** {@code isCurrent} tells whether the compared layers are still the right ones, before and after each step's reads. */
+    private void runComparison(LayerComparison comparison, LongSupplier layerId, BooleanSupplier isCurrent, Consumer<ComparisonEnd> onEnd) {
+        context.startScan(onRead -> {
+            Consumer<@Nullable CorruptDataException> finishStep = damage -> onRead.accept(() -> {
+                if (!isCurrent.getAsBoolean()) {
+                    onEnd.accept(ComparisonEnd.OUTDATED);
+                } else if (damage != null) {
+                    onEnd.accept(context.reportCorruption(damage) == DiskError.REPAIR_PENDING ? ComparisonEnd.REPAIR_PENDING : ComparisonEnd.CORRUPT);
+                } else if (comparison.isFinished()) {
+                    onEnd.accept(ComparisonEnd.FINISHED);
+                } else {
+                    return true;
+                }
+                return false;
+            });
+            if (isCurrent.getAsBoolean()) {
+                comparison.compareNextRanges(layerId.getAsLong(), () -> finishStep.accept(null), damage -> finishStep.accept(damage));
+            } else {
+                finishStep.accept(null);
             }
-        } catch (CorruptDataException exception) {
-            onCorruption.accept(context.reportCorruption(exception));
-            return false;
-        }
-        onFinished.run();
-        return false;
+        });
     }
 
     private @Nullable Layout findLayout() {

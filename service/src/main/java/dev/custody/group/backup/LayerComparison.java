@@ -1,5 +1,8 @@
 package dev.custody.group.backup;
 
+import dev.custody.storage.BlockingQueries;
+import java.util.function.Consumer;
+import dev.custody.storage.CorruptDataException;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.group.rpc.GroupReply.DiskDiff;
@@ -54,13 +57,23 @@ final class LayerComparison {
         return List.copyOf(results);
     }
 
-    /** Compares the next ranges as they are in {@code layerId}, and returns whether any remain. */
-    boolean compareNextRanges(long layerId) {
-        if (results.size() == diskNames.size()) {
-            return false;
+    boolean isFinished() {
+        return results.size() == diskNames.size();
+    }
+
+    /** Compares the next ranges as they are in {@code layerId}, on another thread. No method may be called until a callback runs. */
+    void compareNextRanges(long layerId, Runnable onCompared, Consumer<CorruptDataException> onDamage) {
+        if (isFinished()) {
+            onCompared.run();
+            return;
         }
-        long diskEndAddress = diskEndAddresses[results.size()];
-        ExtentSlice changes = layers.listChanges(forkLayerId, layerId, address, diskEndAddress, STEP_EXTENT_COUNT);
+        var query = new Layers.Query(forkLayerId, layerId, address, diskEndAddresses[results.size()], STEP_BLOCK_COUNT, STEP_EXTENT_COUNT);
+        layers.runQueriesInBackground(query, queries -> compareRanges(queries, layerId, query.endAddress()), onCompared, onDamage);
+    }
+
+    /** The counts cover the blocks below {@link #address} at each query, so it can continue after one has thrown. */
+    private void compareRanges(BlockingQueries queries, long layerId, long diskEndAddress) {
+        ExtentSlice changes = queries.listChanges(forkLayerId, layerId, address, diskEndAddress, STEP_EXTENT_COUNT);
         boolean isNewDisk = forkLayerId == Layers.EMPTY || !forkDiskNames.contains(diskNames.get(results.size()));
         int readCount = 0;
         long readBlockCount = 0;
@@ -72,18 +85,19 @@ final class LayerComparison {
                 continue;
             }
             if (extent.zero() && extent.endAddress() <= forkHoleEndAddress) {
+ address = extent.endAddress();
                 divergedBlockCount += extent.countBlocks();
                 continue;
             }
-            address = comparePrefix(layerId, extent);
+            address = comparePrefix(queries, layerId, extent);
             readBlockCount += address - extent.startAddress();
             if (extent.zero()) {
-                findForkHole(diskEndAddress);
+                findForkHole(queries, diskEndAddress);
             }
             if (address < extent.endAddress()
                     || ((++readCount == STEP_READ_COUNT || readBlockCount >= STEP_BLOCK_COUNT)
                             && address < diskEndAddress)) {
-                return true;
+return;
             }
         }
         address = changes.endAddress();
@@ -96,17 +110,16 @@ final class LayerComparison {
             divergedBlockCount = 0;
             differingBlockCount = 0;
         }
-        return true;
     }
 
     /** Zeroes in a hole of the fork cannot differ from it, so a thin disk's trims are counted without any read. */
-    private void findForkHole(long diskEndAddress) {
+    private void findForkHole(BlockingQueries queries, long diskEndAddress) {
         if (address == diskEndAddress) {
             forkHoleEndAddress = diskEndAddress;
             return;
         }
         long shift = computeForkShift();
-        ExtentSlice data = layers.listChanges(Layers.EMPTY, forkLayerId, address + shift, diskEndAddress + shift, 1);
+        ExtentSlice data = queries.listChanges(Layers.EMPTY, forkLayerId, address + shift, diskEndAddress + shift, 1);
         forkHoleEndAddress = (data.extents().isEmpty()
                         ? data.endAddress()
                         : data.extents().getFirst().startAddress())
@@ -121,12 +134,12 @@ final class LayerComparison {
     }
 
     /** Compares as much of the extent as one read of each side covers, and returns where that ends. */
-    private long comparePrefix(long layerId, Extent extent) {
+    private long comparePrefix(BlockingQueries queries, long layerId, Extent extent) {
         long startAddress = extent.startAddress();
         BlockSlice current =
-                layers.readChanges(Layers.EMPTY, layerId, startAddress, extent.endAddress(), STEP_BLOCK_COUNT);
+                queries.readChanges(Layers.EMPTY, layerId, startAddress, extent.endAddress(), STEP_BLOCK_COUNT);
         long shift = computeForkShift();
-        BlockSlice fork = layers.readChanges(
+        BlockSlice fork = queries.readChanges(
                 Layers.EMPTY, forkLayerId, startAddress + shift, current.endAddress() + shift, STEP_BLOCK_COUNT);
         long endAddress = fork.endAddress() - shift;
         Map<Long, ByteBuffer> currentBlocks = indexBlocks(current.blocks(), endAddress, shift);

@@ -1,5 +1,8 @@
 package dev.custody.group.delta;
 
+import dev.custody.group.primary.ScanQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
@@ -49,7 +52,7 @@ final class FreeingDeltas {
         if (context.getLoop().getMonotonicMillis() >= answer.expiryMillis()) {
             answers.keySet().removeIf(other -> !isRetained(other));
             answers.put(changes, new Answer(answer.freesSpace(), Long.MAX_VALUE));
-            context.startScan(new Scan(changes, report)::runStep);
+            context.startScan(new Scan(changes, report));
         }
         return answer.freesSpace();
     }
@@ -60,7 +63,7 @@ final class FreeingDeltas {
         return layerIds.contains(changes.baseLayerId()) && layerIds.contains(changes.layerId());
     }
 
-    private final class Scan {
+    private final class Scan implements ScanQueue.Scan {
         private final Changes changes;
         private final long maxAddedBytes;
         private final long startMillis = context.getLoop().getMonotonicMillis();
@@ -81,29 +84,32 @@ final class FreeingDeltas {
             addedBytes = -report.stagedBytes();
         }
 
-        /** Returns whether another step follows. */
-        boolean runStep() {
+        @Override
+        public void startStep(Consumer<BooleanSupplier> onRead) {
             if (!isRetained(changes) || addedBytes > maxAddedBytes) {
-                return endScan(false);
+                onRead.accept(() -> endScan(false));
+            } else if (!zeroExtents.isEmpty() && freedBytes <= maxAddedBytes) {
+                Extent zeroExtent = zeroExtents.removeFirst();
+                listExtents(new Changes(Layers.EMPTY, changes.baseLayerId()), zeroExtent, slice -> countFreedBytes(zeroExtent, slice), onRead);
+            } else if (address < END_ADDRESS) {
+                listExtents(changes, new Extent(address, END_ADDRESS, false), this::countAddedBytes, onRead);
+            } else {
+                onRead.accept(() -> endScan(freedBytes > addedBytes));
             }
-            try {
-                if (!zeroExtents.isEmpty() && freedBytes <= maxAddedBytes) {
-                    countFreedBytes(zeroExtents.removeFirst());
-                } else if (address < END_ADDRESS) {
-                    countAddedBytes();
-                } else {
-                    return endScan(freedBytes > addedBytes);
-                }
-            } catch (CorruptDataException _) {
-                // The store reports the damage to its listener, which starts the repair.
-                return endScan(false);
-            }
-            return true;
         }
 
-        private void countAddedBytes() {
-            Layers.ExtentSlice slice = context.getLayers()
-                    .listChanges(changes.baseLayerId(), changes.layerId(), address, END_ADDRESS, EXTENTS_PER_STEP);
+        private void listExtents(Changes layers, Extent range, Consumer<Layers.ExtentSlice> countSlice, Consumer<BooleanSupplier> onRead) {
+            context.getLayers().listChangesInBackground(
+                    new Layers.Query(layers.baseLayerId(), layers.layerId(), range.startAddress(), range.endAddress(), 0, EXTENTS_PER_STEP),
+                    slice -> {
+                        countSlice.accept(slice);
+                        onRead.accept(() -> true);
+                    },
+                    // The store reports the damage to its listener, which starts the repair.
+                    _ -> onRead.accept(() -> endScan(false)));
+        }
+
+        private void countAddedBytes(Layers.ExtentSlice slice) {
             address = slice.endAddress();
             zeroExtents.clear();
             for (Extent extent : slice.extents()) {
@@ -115,14 +121,7 @@ final class FreeingDeltas {
             }
         }
 
-        private void countFreedBytes(Extent zeroExtent) {
-            Layers.ExtentSlice slice = context.getLayers()
-                    .listChanges(
-                            Layers.EMPTY,
-                            changes.baseLayerId(),
-                            zeroExtent.startAddress(),
-                            zeroExtent.endAddress(),
-                            EXTENTS_PER_STEP);
+        private void countFreedBytes(Extent zeroExtent, Layers.ExtentSlice slice) {
             freedBytes +=
                     slice.extents().stream().mapToLong(Extent::countBlocks).sum() * BLOCK_BYTES;
             if (slice.endAddress() < zeroExtent.endAddress()) {

@@ -55,19 +55,6 @@ public final class DiskReader {
         return offset < 0 || length < 0 || length > attachment.sizeBytes() - offset ? DiskError.OUT_OF_RANGE : null;
     }
 
-    /** Reads bytes at any alignment. */
-    static byte[] readBytes(Layers layers, long layerId, int diskNumber, long offset, int length) {
-        byte[] data = new byte[length];
-        long startAddress = Blocks.toAddress(diskNumber, offset);
-        long endAddress = Blocks.toEndAddress(diskNumber, offset + length);
-        for (long address = startAddress; address < endAddress; ) {
-            BlockSlice slice = layers.readChanges(Layers.EMPTY, layerId, address, endAddress, EXPORT_BLOCK_COUNT);
-            LostBlockException.checkNoneLost(slice.blocks());
-            slice.blocks().copyTo(startAddress, (int) (offset % BLOCK_BYTES), data);
-            address = slice.endAddress();
-        }
-        return data;
-    }
 
     public Attached attach(GroupRequest.Attach request) {
         GroupState state = context.getCommitted();

@@ -134,7 +134,7 @@ public final class DiskWriter {
         if (reason != null && reason != WaitReason.SPACE) {
             return reason;
         }
-        DiskError error = reason == null ? proposeWrite(request, queued) : DiskError.NO_SPACE;
+        DiskError error = reason == null ? proposeWrite(request, queued, prefetch) : DiskError.NO_SPACE;
         if (error == DiskError.NO_SPACE && isWithinSpaceTimeout()) {
             return WaitReason.SPACE;
         }
@@ -153,7 +153,7 @@ public final class DiskWriter {
         if (prefetch != null && uncommittedWrites.hasEvictedWrite()) {
             return WaitReason.UNCOMMITTED_BYTES;
         }
-        if (prefetch != null && !prefetch.ensureCached()) {
+        if (prefetch != null && !prefetch.ensureRead(uncommittedWrites)) {
             return WaitReason.PARTIAL_BLOCK_READ;
         }
         return context.getLogLimits().findWaitReason();
@@ -224,7 +224,7 @@ public final class DiskWriter {
         return writer.isStale(request.attachment(), writer.gatewayId()) ? DiskError.STALE_ATTACHMENT : null;
     }
 
-    private @Nullable DiskError proposeWrite(GroupRequest.Write request, QueuedWrite queued) {
+    private @Nullable DiskError proposeWrite(GroupRequest.Write request, QueuedWrite queued, @Nullable PartialBlockPrefetch prefetch) {
         if (request.data() != null) {
             if (!context.getLog().requestSpace(request.length())) {
                 return DiskError.NO_SPACE;
@@ -241,7 +241,7 @@ public final class DiskWriter {
                     request.data(),
                     offset -> isBlockReplaced(request, offset)
                             ? new byte[BLOCK_BYTES]
-                            : readLatestBlock(diskNumber, offset));
+                            : requireNonNull(prefetch).getBlock(Blocks.toAddress(diskNumber, offset)));
         } catch (CorruptDataException exception) {
             return context.reportCorruption(exception);
         }
@@ -283,14 +283,4 @@ public final class DiskWriter {
                         == layout.getDiskBytes(request.attachment().diskNumber());
     }
 
-    /**
-     * Reads a block as the next entry will find it. The attachment is valid in the proposed state and was granted from
-     * the committed one, so no entry between them replaces the head's content other than by a write.
-     */
-    private byte[] readLatestBlock(int diskNumber, long offset) {
-        long headLayerId = context.getCommitted().getChain().getHeadLayerId();
-        byte[] block = DiskReader.readBytes(context.getLayers(), headLayerId, diskNumber, offset, BLOCK_BYTES);
-        uncommittedWrites.copyTo(Blocks.toAddress(diskNumber, offset), block);
-        return block;
-    }
 }

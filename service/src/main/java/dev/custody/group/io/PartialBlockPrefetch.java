@@ -1,5 +1,16 @@
 package dev.custody.group.io;
 
+import static java.util.Objects.requireNonNull;
+import dev.custody.model.BlockBatch;
+import java.util.List;
+import java.util.HashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.Map;
+import dev.custody.storage.CorruptDataException;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.Collection;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.group.primary.PrimaryContext;
@@ -8,70 +19,73 @@ import dev.custody.model.Blocks;
 import dev.custody.runtime.flow.WaitReason;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads the blocks that one unaligned write changes in part into the page cache. Completing them then does not block the
- * shard's other groups on the disk.
- */
+/** Reads the blocks that one unaligned write changes in part, without blocking the event loop. */
 final class PartialBlockPrefetch {
-    /** The blocks of a write that has waited this long since the reads may have been evicted, and are read again. */
-    private static final long MAX_AGE_MILLIS = 1_000;
-
     private final PrimaryContext context;
-    private final GroupRequest.Write request;
-    private int pendingReadCount;
-    private long completionMillis;
+    private final Set<Long> addresses = new TreeSet<>();
+
+    /** By address. Each returns its block, or throws the damage that its read found. */
+    private final Map<Long, Supplier<byte[]>> results = new HashMap<>();
+
+    private boolean hasStartedReads;
 
     private PartialBlockPrefetch(PrimaryContext context, GroupRequest.Write request) {
         this.context = context;
-        this.request = request;
+        for (long offset : List.of(request.offset(), request.offset() + request.length())) {
+            if (offset % BLOCK_BYTES != 0) {
+                addresses.add(Blocks.toAddress(request.attachment().diskNumber(), offset));
+            }
+        }
     }
 
-    /** Returns null if {@code request} is aligned. */
+    /** Starts to load the blocks into the page cache. Returns null if {@code request} is aligned. */
     static @Nullable PartialBlockPrefetch startIfUnaligned(PrimaryContext context, GroupRequest.Write request) {
         if (request.offset() % BLOCK_BYTES == 0 && request.length() % BLOCK_BYTES == 0) {
             return null;
         }
         var prefetch = new PartialBlockPrefetch(context, request);
-        prefetch.startReads();
+        if (DiskReader.checkAccess(context.getCommitted(), request.attachment(), request.offset(), request.length()) == null) {
+            prefetch.addresses.forEach(address -> prefetch.readBlock(address, _ -> {}, _ -> {}));
+        }
         return prefetch;
     }
 
-    /** Returns whether the blocks are in the page cache. If not, their reads are in progress. */
-    boolean ensureCached() {
-        if (pendingReadCount == 0 && context.getLoop().getMonotonicMillis() - completionMillis > MAX_AGE_MILLIS) {
-            startReads();
+    /**
+     * Returns whether the blocks have been read as the next entry will find them. The write must be the first of the queue, so that
+     * no other is proposed before it. Its attachment is valid in the proposed state and was granted from the committed one, so
+     * only {@code uncommittedWrites} change the head's content between them.
+     */
+    boolean ensureRead(UncommittedWrites uncommittedWrites) {
+        if (!hasStartedReads) {
+            hasStartedReads = true;
+            List<BlockBatch> writes = uncommittedWrites.listBlocks();
+            for (long address : addresses) {
+                readBlock(
+                        address,
+                        block -> {
+                            writes.forEach(write -> write.copyTo(address, 0, block));
+                            recordResult(address, block::clone);
+                        },
+                        damage -> recordResult(address, () -> {
+                            throw damage;
+                        }));
+            }
         }
-        return pendingReadCount == 0;
+        return results.size() == addresses.size();
     }
 
-    private void startReads() {
-        if (DiskReader.checkAccess(context.getCommitted(), request.attachment(), request.offset(), request.length())
-                != null) {
-            return;
-        }
-        long endOffset = request.offset() + request.length();
-        long firstAddress = Blocks.toAddress(request.attachment().diskNumber(), request.offset());
-        long lastAddress = Blocks.toAddress(request.attachment().diskNumber(), endOffset);
-        boolean startsInBlock = request.offset() % BLOCK_BYTES != 0;
-        if (startsInBlock) {
-            readBlock(firstAddress);
-        }
-        if (endOffset % BLOCK_BYTES != 0 && (!startsInBlock || lastAddress != firstAddress)) {
-            readBlock(lastAddress);
-        }
+    /** Returns a copy of a block that has been read, or throws {@link CorruptDataException}. */
+    byte[] getBlock(long address) {
+        return requireNonNull(results.get(address)).get();
     }
 
-    /** Corruption is ignored here, because the write reads the block again and reports it. */
-    private void readBlock(long address) {
-        pendingReadCount++;
+    private void readBlock(long address, Consumer<byte[]> onBlock, Consumer<CorruptDataException> onDamage) {
         long headLayerId = context.getCommitted().getChain().getHeadLayerId();
-        context.getLayers().readBlocks(headLayerId, address, 1, _ -> finishRead(), _ -> finishRead());
+        context.getLayers().readBlocks(headLayerId, address, 1, onBlock, onDamage);
     }
 
-    private void finishRead() {
-        if (--pendingReadCount == 0) {
-            completionMillis = context.getLoop().getMonotonicMillis();
-            context.getWriteQueue().scheduleRetry(WaitReason.PARTIAL_BLOCK_READ);
-        }
+    private void recordResult(long address, Supplier<byte[]> result) {
+        results.put(address, result);
+        context.getWriteQueue().scheduleRetry(WaitReason.PARTIAL_BLOCK_READ);
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.group.io;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.PrimaryContext;
@@ -67,16 +68,14 @@ public final class UncommittedWrites {
         meter.recordState(WaitReason.COMMIT, writes.size());
     }
 
-    /** While this is true, {@link #copyTo} cannot be used. */
+    /** While this is true, {@link #listBlocks} cannot be used. */
     boolean hasEvictedWrite() {
         return evictedWriteCount > 0;
     }
 
-    /** Applies the writes to {@code block}, which holds the committed content at {@code address}. */
-    void copyTo(long address, byte[] block) {
-        for (LoggedWrite write : writes) {
-            requireNonNull(write.blocks, "a write was evicted").copyTo(address, 0, block);
-        }
+    /** Lists each write's blocks, oldest first. */
+    List<BlockBatch> listBlocks() {
+        return writes.stream().map(write -> requireNonNull(write.blocks, "a write was evicted")).toList();
     }
 
     private void evictBlocks(LoggedWrite write) {

@@ -1,5 +1,6 @@
 package dev.custody.group.primary;
 
+import java.util.function.BooleanSupplier;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.model.Blocks;
 import dev.custody.storage.CorruptDataException;
@@ -51,32 +52,36 @@ public final class ChangeCounter {
         });
         if (!isScanning) {
             isScanning = true;
-            context.startScan(new Scan()::runStep);
+            context.startScan(new Scan());
         }
     }
 
-    private final class Scan {
+    private final class Scan implements ScanQueue.Scan {
         private final long scannedBaseLayerId = baseLayerId.getAsLong();
         private final long startMillis = context.getLoop().getMonotonicMillis();
         private ChangeSize size = new ChangeSize(0, 0);
         private long address;
 
-        /** Returns whether another step follows. */
-        boolean runStep() {
+        @Override
+        public void startStep(Consumer<BooleanSupplier> onRead) {
+            if (scannedBaseLayerId != baseLayerId.getAsLong()) {
+                onRead.accept(() -> endScan(null));
+                return;
+            }
+            long headLayerId = context.getCommitted().getChain().getHeadLayerId();
+            context.getLayers().listChangesInBackground(
+                    new Layers.Query(scannedBaseLayerId, headLayerId, address, Blocks.END_ADDRESS, 0, EXTENTS_PER_STEP),
+                    slice -> onRead.accept(() -> addSlice(slice)),
+                    // The store reports the damage to its listener, which starts the repair.
+                    _ -> onRead.accept(() -> endScan(null)));
+        }
+
+        private boolean addSlice(Layers.ExtentSlice slice) {
             if (scannedBaseLayerId != baseLayerId.getAsLong()) {
                 return endScan(null);
             }
-            try {
-                long headLayerId = context.getCommitted().getChain().getHeadLayerId();
-                Layers.ExtentSlice slice = context.getLayers()
-                        .listChanges(scannedBaseLayerId, headLayerId, address, Blocks.END_ADDRESS, EXTENTS_PER_STEP);
-                size = size.addExtents(
-                        slice.extents(), context.getCommitted().getChain().getLayout());
-                address = slice.endAddress();
-            } catch (CorruptDataException exception) {
-                context.reportCorruption(exception);
-                return endScan(null);
-            }
+            size = size.addExtents(slice.extents(), context.getCommitted().getChain().getLayout());
+            address = slice.endAddress();
             long nowMillis = context.getLoop().getMonotonicMillis();
             return address < Blocks.END_ADDRESS
                     || endScan(

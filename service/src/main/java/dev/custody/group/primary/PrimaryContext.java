@@ -247,9 +247,9 @@ public final class PrimaryContext {
         return admission.createWriteMeter();
     }
 
-    /** Calls {@code step} in the background until it returns false or this primary stops. */
-    public void startScan(BooleanSupplier step) {
-        scans.startScan(() -> !stopped && step.getAsBoolean());
+    /** Runs {@code scan} until it ends or this primary stops. */
+    public void startScan(ScanQueue.Scan scan) {
+        scans.startScan(scan, this::isStopped);
     }
 
     public void yieldToBulkTransfer() {

@@ -1,5 +1,6 @@
 package dev.custody.group.primary;
 
+import java.util.function.Consumer;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.DutyCycle;
 import dev.custody.storage.ShardStore;
@@ -13,6 +14,11 @@ public final class ScanQueue {
     public interface Step {
         /** Runs {@code endStep} exactly once, when the step's background reads have ended. */
         void startStep(Runnable endStep);
+    }
+
+    public interface Scan {
+        /** Starts a step's background reads, and passes {@code onRead} the rest of the step, which returns whether another follows. */
+        void startStep(Consumer<BooleanSupplier> onRead);
     }
 
     private static final DutyCycle RESYNC_DUTY_CYCLE = new DutyCycle(5, 1_000);
@@ -40,13 +46,19 @@ public final class ScanQueue {
         }
     }
 
-    /** Calls {@code step} repeatedly until it returns false. */
-    void startScan(BooleanSupplier step) {
+    /** Runs the steps of {@code scan}. No part of one starts once {@code isCancelled} is true. */
+    void startScan(Scan scan, BooleanSupplier isCancelled) {
         addStep(endStep -> {
-            if (step.getAsBoolean()) {
-                startScan(step);
+            if (isCancelled.getAsBoolean()) {
+                endStep.run();
+                return;
             }
-            endStep.run();
+            scan.startStep(finishStep -> {
+                if (!isCancelled.getAsBoolean() && finishStep.getAsBoolean()) {
+                    startScan(scan, isCancelled);
+                }
+                endStep.run();
+            });
         });
     }
 

@@ -177,7 +177,7 @@ final class Rewrite {
         boolean isFold = task instanceof RewriteTask.Fold;
         try {
             // Writers and other shards consume space meanwhile, so it is measured for each batch.
-            long usableBytes = context.measureMaintenanceBytes();
+            long usableBytes = context.space().measureMaintenanceBytes();
             boolean isFirstBatch = scan.getAddress() == 0;
             long sliceBytes = computeSliceBytes(usableBytes);
             if (isFirstBatch && Math.min(inputBytes, sliceBytes) > usableBytes && measurePeakBytes() > usableBytes) {

@@ -85,7 +85,8 @@ final class DiskBlockRepair implements BlockRepair {
                     remainingBlocks.remove(location.address());
                 }
             }
-            context.volume().syncFiles(changedFileNames);
+            // A repair that a crash undoes is repeated, so nothing waits for this.
+            group.submitRead(() -> syncFiles(changedFileNames), _ -> {}, _ -> {});
         } catch (CorruptDataException damage) {
             group.reportDamage(damage);
             return false;
@@ -112,6 +113,11 @@ final class DiskBlockRepair implements BlockRepair {
                         .clear();
             }
         }
+    }
+
+    private Set<String> syncFiles(Set<String> fileNames) {
+        context.volume().syncFiles(fileNames);
+        return fileNames;
     }
 
     private boolean isRequestCurrent() {

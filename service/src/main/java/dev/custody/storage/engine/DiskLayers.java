@@ -1,5 +1,11 @@
 package dev.custody.storage.engine;
 
+import static dev.custody.model.Blocks.END_ADDRESS;
+import static java.util.Objects.requireNonNull;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
+import dev.custody.storage.BlockingQueries;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
@@ -36,12 +42,22 @@ final class DiskLayers implements Layers {
 
     private record UncheckedSlice(BlockReader.Result result, long endAddress) {}
 
+    /** Sources for another thread. They end early where their copy of a writable memtable does. */
+    private record CapturedSources(List<BlockSource> sources, long endAddress) {
+        MergeScan openScan(StorageContext context, long startAddress, long maxEndAddress) {
+            return new MergeScan(context, sources, startAddress, Math.min(endAddress, maxEndAddress));
+        }
+    }
+
     private final StorageContext context;
     private final StorageContext nonBlockingContext;
     private final DiskGroupStore group;
     private final LayerTree tree;
     private final DiskGroupLog log;
     private final Predicate<DamagedBlocks> isLost;
+
+    /** The blocks that {@link #isLost} has accepted for {@link CapturedQueries}, which cannot call it. */
+    private final Set<DamagedBlocks> confirmedLostBlocks = new HashSet<>();
 
     DiskLayers(StorageContext context, DiskGroupStore group, LayerTree tree, DiskGroupLog log) {
         this(context, group, tree, log, _ -> false);
@@ -98,7 +114,7 @@ final class DiskLayers implements Layers {
     public BlockSlice readChanges(
             long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
         MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
-        return group.readStoredData(() -> checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId));
+        return group.readStoredData(() -> checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId, isLost));
     }
 
     @Override
@@ -123,7 +139,7 @@ final class DiskLayers implements Layers {
         Consumer<UncheckedSlice> deliver = unchecked -> {
             BlockSlice slice;
             try {
-                slice = group.readStoredData(() -> checkSlice(unchecked, query.layerId()));
+                slice = group.readStoredData(() -> checkSlice(unchecked, query.layerId(), isLost));
             } catch (CorruptDataException damage) {
                 onDamage.accept(damage);
                 return;
@@ -131,6 +147,23 @@ final class DiskLayers implements Layers {
             onSlice.accept(slice);
         };
         group.submitRead(read, deliver, onDamage);
+    }
+
+    @Override
+    public void runQueriesInBackground(Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage) {
+        var queries = new CapturedQueries(query);
+        Supplier<Runnable> read = () -> {
+            work.accept(queries);
+            return onEnd;
+        };
+        context.reads().submitRead(read, Runnable::run, damage -> {
+            if (confirmLostBlocks(damage)) {
+                onEnd.run();
+            } else {
+                group.reportDamage(damage);
+                onDamage.accept(damage);
+            }
+        });
     }
 
     @Override
@@ -233,8 +266,23 @@ final class DiskLayers implements Layers {
         }
     }
 
-    /** Returns a scan for another thread. It ends early where its copy of a writable memtable does. */
+    /** Returns whether all blocks of {@code damage} are lost. */
+    private boolean confirmLostBlocks(CorruptDataException damage) {
+        DamagedBlocks range = damage.getDamagedBlocks();
+        if (range == null) {
+            return false;
+        }
+        List<DamagedBlocks> blocks = damage.listLocations().stream()
+                .map(location -> new DamagedBlocks(range.layerId(), location.address(), location.address() + 1))
+                .toList();
+        return blocks.stream().allMatch(isLost) && confirmedLostBlocks.addAll(blocks);
+    }
+
     private MergeScan captureScan(Query query) {
+        return captureSources(query).openScan(context, query.startAddress(), query.endAddress());
+    }
+
+    private CapturedSources captureSources(Query query) {
         long[] endAddress = {query.endAddress()};
         int maxCount = Math.max(query.maxBlockCount(), query.maxExtentCount());
         List<BlockSource> sources = tree.listSources(query.baseLayerId(), query.layerId(), memtable -> {
@@ -242,7 +290,7 @@ final class DiskLayers implements Layers {
             endAddress[0] = memtable.copyRange(query.startAddress(), endAddress[0], maxCount, copy);
             return copy;
         });
-        return new MergeScan(context, sources, query.startAddress(), endAddress[0]);
+        return new CapturedSources(sources, endAddress[0]);
     }
 
     /** Leaves damage too to the background read, which reports it. */
@@ -272,7 +320,7 @@ final class DiskLayers implements Layers {
         return new UncheckedSlice(reader.readBatch(step), step.endAddress());
     }
 
-    private BlockSlice checkSlice(UncheckedSlice slice, long layerId) {
+    private static BlockSlice checkSlice(UncheckedSlice slice, long layerId, Predicate<DamagedBlocks> isLost) {
         List<Mapping.Data> damagedBlocks = slice.result().damagedBlocks();
         if (damagedBlocks.isEmpty()) {
             return new BlockSlice(slice.result().blocks(), slice.endAddress());
@@ -286,5 +334,35 @@ final class DiskLayers implements Layers {
         List<Long> lostAddresses =
                 damagedBlocks.stream().map(Mapping.Data::startAddress).toList();
         return new BlockSlice(slice.result().blocks().withLostBlocks(lostAddresses), slice.endAddress());
+    }
+
+    /** The two layers of a query, and the changes between them, as they were at its construction. */
+    private final class CapturedQueries implements BlockingQueries {
+        private final Set<DamagedBlocks> lostBlocks = Set.copyOf(confirmedLostBlocks);
+        private final CapturedSources changes;
+        private final Map<Long, CapturedSources> contentByLayerId = new HashMap<>();
+
+        CapturedQueries(Query query) {
+            changes = captureSources(query);
+            contentByLayerId.put(query.layerId(), captureSources(new Query(EMPTY, query.layerId(), query.startAddress(), changes.endAddress(), query.maxBlockCount(), query.maxExtentCount())));
+            if (query.baseLayerId() != EMPTY) {
+                contentByLayerId.computeIfAbsent(query.baseLayerId(), layerId -> captureSources(new Query(EMPTY, layerId, 0, END_ADDRESS, Integer.MAX_VALUE, Integer.MAX_VALUE)));
+            }
+        }
+
+        @Override
+        public ExtentSlice listChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount) {
+            return listSlice(getSources(baseLayerId, layerId).openScan(context, startAddress, endAddress), maxExtentCount);
+        }
+
+        @Override
+        public BlockSlice readChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
+            MergeScan scan = getSources(baseLayerId, layerId).openScan(context, startAddress, endAddress);
+            return checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId, lostBlocks::contains);
+        }
+
+        private CapturedSources getSources(long baseLayerId, long layerId) {
+            return baseLayerId == EMPTY ? requireNonNull(contentByLayerId.get(layerId)) : changes;
+        }
     }
 }

@@ -43,7 +43,7 @@ public final class DiskShardStore implements ShardStore {
         stateBudget = new StateBudget(context.options().maxStateBytes());
         damageReporter = new DamageReporter(context.loop());
         var writeAheadLog = new WriteAheadLog(context, activity, manifest.salt(), manifest.firstSegmentNumber());
-        load = new ShardLoad(context, writeAheadLog, activity, new SpaceMonitor(context));
+        load = new ShardLoad(context, writeAheadLog, activity, context.space());
         maintenance = new Maintenance(context, load, groups.values());
         services = new ShardServices(
                 writeAheadLog,

@@ -45,7 +45,7 @@ public enum FileKind {
     }
 
     static boolean isSparse(String fileName) {
-        return BASE_DATA.matchesName(fileName) || BASE_CHECKSUMS.matchesName(fileName);
+        return BASE_DATA.matchesExtension(fileName) || BASE_CHECKSUMS.matchesExtension(fileName);
     }
 
     public String formatName(long number) {

@@ -39,6 +39,10 @@ public final class FileVolume implements Volume, AutoCloseable {
     /** These count as no space, because a log creates its next segment without asking for any. */
     private static final int UNCOUNTED_INODE_COUNT = 32;
 
+    /** A punch holds the file's lock, for which reads wait on XFS, and seeks on ext4. This has at most 16,384 extents. */
+    private static final long MAX_PUNCH_BYTES = 64 << 20;
+
+    private final Object extensionLock = new Object();
     private final Path directory;
     private final FileStore fileStore;
     private final OpenFileCache openFiles;
@@ -153,6 +157,9 @@ public final class FileVolume implements Volume, AutoCloseable {
     public void write(String name, long position, ByteBuffer source) {
         int firstPosition = source.position();
         useFile("write", name, file -> {
+            if (FileKind.isSparse(name)) {
+                extendFile(file, position + source.remaining());
+            }
             while (source.hasRemaining()) {
                 int byteCount = retryAllocation(() ->
                         file.channel().write(sliceTransfer(source), position + source.position() - firstPosition));
@@ -175,11 +182,29 @@ public final class FileVolume implements Volume, AutoCloseable {
 
     @Override
     public void punchHole(String name, long position, long length) {
+        long endPosition = Math.min(position + length, Math.ceilDiv(getFileSize(name), BLOCK_BYTES) * BLOCK_BYTES);
+        for (long start = position; start < endPosition; ) {
+            long end = Math.min(endPosition, (start / MAX_PUNCH_BYTES + 1) * MAX_PUNCH_BYTES);
+            punchRange(name, start, end - start);
+            start = end;
+        }
+    }
+
+    private void punchRange(String name, long position, long length) {
         if (!accessFile(
                 "punch a hole in",
                 name,
                 file -> retryAllocation(() -> LinuxFileCalls.punchHole(file.descriptor(), position, length)))) {
             overwriteWithZeroes(name, position, length);
+        }
+    }
+
+    /** XFS allocates space beyond a write that extends a file, and never frees the part that a later write leaves inside it. */
+    private void extendFile(OpenFile file, long sizeBytes) throws IOException {
+        synchronized (extensionLock) {
+            if (file.channel().size() < sizeBytes) {
+                retryAllocation(() -> LinuxFileCalls.setFileSize(file.descriptor(), sizeBytes));
+            }
         }
     }
 

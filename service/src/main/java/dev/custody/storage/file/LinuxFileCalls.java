@@ -48,6 +48,7 @@ final class LinuxFileCalls {
     private static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
     private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
     private static final MethodHandle FALLOCATE = link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+    private static final MethodHandle FTRUNCATE = link("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
     private static final MethodHandle LSEEK = link("lseek", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
     private static final MethodHandle PREAD = link("pread", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG);
     private static final MethodHandle PWRITEV = link("pwritev", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG);
@@ -210,6 +211,11 @@ final class LinuxFileCalls {
     /** Returns false if the file system does not support it. */
     static boolean allocateSpace(int descriptor, long length) throws IOException {
         return callFallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, length);
+    }
+
+    /** Unlike {@code FileChannel.truncate}, it can extend the file. */
+    static long setFileSize(int descriptor, long sizeBytes) throws IOException {
+        return checkResult("ftruncate", invokeCall(state -> (int) FTRUNCATE.invokeExact(state, descriptor, sizeBytes)));
     }
 
     static long findData(int descriptor, long position) throws IOException {

@@ -1,8 +1,10 @@
 package dev.custody.storage.file;
 
+import dev.custody.storage.StorageOptions;
+import dev.custody.runtime.EventLoop;
 import dev.custody.model.Shards;
 
-/** Divides a volume's free space between new block data and the checkpoints that must follow it. */
+/** Divides a volume's free space between new block data and the checkpoints that must follow it. Its answers come from the last measurement, and start the next one in the background, because {@code statvfs} can wait for the disk. */
 public final class SpaceMonitor {
     /** From this headroom on, a shard spends space on spare files and on runs that it could merge. */
     public static final double SPARE_FILE_HEADROOM = 0.5;
@@ -13,14 +15,27 @@ public final class SpaceMonitor {
     /** Rewrites may use half of the reserve, so they keep room to fold what the extension holds. */
     private static final int RESERVE_TO_EXTENSION_RATIO = 4;
 
-    private final StorageContext context;
+    private record Measurement(long freeBytes, long reservedBytes) {}
+
+    private final EventLoop loop;
+    private final Volume volume;
+    private final StorageOptions options;
 
     private long nextMeasurementMillis = Long.MIN_VALUE;
     private long freeBytes;
     private long reservedBytes;
 
-    public SpaceMonitor(StorageContext context) {
-        this.context = context;
+    /** Blocks for the first measurement. */
+    SpaceMonitor(EventLoop loop, Volume volume, StorageOptions options) {
+        this.loop = loop;
+        this.volume = volume;
+        this.options = options;
+        recordMeasurement(measureSpace());
+    }
+
+    public long getReservedBytes() {
+        measureIfDue();
+        return reservedBytes;
     }
 
     /** {@code logBytes} is the length of the log that no checkpoint has covered, here and below. */
@@ -52,12 +67,26 @@ public final class SpaceMonitor {
         return Shards.COUNT * logBytes;
     }
 
+    /** Blocks, and returns the space that a fold or compaction may use. The other half of the reserve stays free for checkpoints. */
+    public long measureMaintenanceBytes() {
+        Measurement space = measureSpace();
+        return Math.max(0, space.freeBytes() - space.reservedBytes() / 2);
+    }
+
     private void measureIfDue() {
-        long nowMillis = context.loop().getMonotonicMillis();
-        if (nowMillis >= nextMeasurementMillis) {
-            nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
-            freeBytes = context.volume().getFreeBytes();
-            reservedBytes = context.getReservedBytes();
+        if (loop.getMonotonicMillis() >= nextMeasurementMillis) {
+            nextMeasurementMillis = Long.MAX_VALUE;
+            loop.runInBackground(this::measureSpace, this::recordMeasurement);
         }
+    }
+
+    private Measurement measureSpace() {
+        return new Measurement(volume.getFreeBytes(), options.computeReservedBytes(volume.getCapacityBytes()));
+    }
+
+    private void recordMeasurement(Measurement space) {
+        freeBytes = space.freeBytes();
+        reservedBytes = space.reservedBytes();
+        nextMeasurementMillis = loop.getMonotonicMillis() + MEASUREMENT_INTERVAL_MILLIS;
     }
 }

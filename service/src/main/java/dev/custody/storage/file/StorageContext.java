@@ -15,6 +15,7 @@ public record StorageContext(
         EventLoop loop,
         Volume volume,
         StorageOptions options,
+        SpaceMonitor space,
         BackgroundReads reads,
         FileRegistry files,
         IndexCache indexCache,
@@ -29,7 +30,7 @@ public record StorageContext(
                 loop,
                 volume,
                 options,
-                reads,
+new SpaceMonitor(loop, volume, options), reads,
                 new FileRegistry(volume, reads, new GarbageFiles(loop, volume)),
                 new IndexCache(options.computeIndexCacheBytes()),
                 true,
@@ -38,17 +39,17 @@ public record StorageContext(
     }
 
     public StorageContext withoutBlocking() {
-        return new StorageContext(loop, volume, options, reads, files, indexCache, false, usesPageCache, skipsDamage);
+        return new StorageContext(loop, volume, options, space, reads, files, indexCache, false, usesPageCache, skipsDamage);
     }
 
     /** Returns a context that bypasses the page cache, and has a small, empty cache of indexes of its own. */
     public StorageContext withoutCaches() {
         return new StorageContext(
-                loop, volume, options, reads, files, new IndexCache(UNCACHED_INDEX_BYTES), true, false, skipsDamage);
+                loop, volume, options, space, reads, files, new IndexCache(UNCACHED_INDEX_BYTES), true, false, skipsDamage);
     }
 
     public StorageContext withSkippedDamage() {
-        return new StorageContext(loop, volume, options, reads, files, indexCache, mayBlock, usesPageCache, true);
+        return new StorageContext(loop, volume, options, space, reads, files, indexCache, mayBlock, usesPageCache, true);
     }
 
     public void checkMayBlock() {
@@ -69,12 +70,8 @@ public record StorageContext(
         return content.clear();
     }
 
+    /** Call it on the event loop. */
     public long getReservedBytes() {
-        return options.computeReservedBytes(volume.getCapacityBytes());
-    }
-
-    /** Returns the space that a fold or compaction may use. The other half of the reserve stays free for checkpoints. */
-    public long measureMaintenanceBytes() {
-        return Math.max(0, volume.getFreeBytes() - getReservedBytes() / 2);
+        return space.getReservedBytes();
     }
 }

@@ -255,6 +255,7 @@ public final class BlockReader {
 
     /** Keeps a lost page of checksums from turning data into zeroes. */
     private void verifyHole(Mapping.Hole hole) {
+        context.checkMayBlock();
         Volume volume = context.volume();
         long endPosition = hole.position() + hole.countBlocks() * BLOCK_BYTES;
         long position = volume.findData(hole.fileName(), hole.position());

@@ -1,5 +1,6 @@
 package dev.custody.group.delta;
 
+import dev.custody.storage.BlockingQueries;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
@@ -157,5 +158,10 @@ final class ChangedBlocks implements Layers {
     @Override
     public Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost) {
         return this;
+    }
+
+    @Override
+    public void runQueriesInBackground(Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage) {
+        throw new UnsupportedOperationException();
     }
 }

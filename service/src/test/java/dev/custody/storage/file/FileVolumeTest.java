@@ -1,5 +1,6 @@
 package dev.custody.storage.file;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -41,7 +42,7 @@ class FileVolumeTest {
     private FileVolume volume;
 
     @BeforeEach
-    void openVolume() {
+    void openVolume() throws IOException {
         volume = new FileVolume(directory.resolve("node").resolve("shard"));
     }
 
@@ -67,6 +68,22 @@ class FileVolumeTest {
                 .extracting(
                         event -> Path.of(event.getString("path")).getFileName().toString())
                 .containsAll(names);
+    }
+
+    @Test
+    void allocatesNoSpaceBetweenAscendingWritesToBase() throws IOException {
+        String name = FileKind.BASE_DATA.formatName(1);
+        int blockCount = 1024;
+        volume.createFile(name);
+        for (long index = 0; index < blockCount; index++) {
+            volume.write(name, index * 16 * BLOCK_BYTES, ByteBuffer.allocate(BLOCK_BYTES));
+        }
+        volume.syncFiles(List.of(name));
+        volume.releaseFiles(List.of(name));
+
+        Process stat = new ProcessBuilder("stat", "--format=%b", directory.resolve("node", "shard", name).toString()).start();
+        long allocatedBytes = 512 * Long.parseLong(stat.inputReader(StandardCharsets.UTF_8).readLine());
+        assertThat(allocatedBytes).isLessThan(blockCount * 11L / 10 * BLOCK_BYTES);
     }
 
     @Test

@@ -40,7 +40,7 @@ public record Tmpfs(Path directory, int byteCount) {
         return result;
     }
 
-    private static int runProgram(String... command) throws Exception {
+    static int runProgram(String... command) throws Exception {
         return new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start()
