@@ -143,18 +143,19 @@ final class DiskWriter {
     /** {@code error} is that of the first write. The others were only cancelled, and precede the unsent ones. */
     private void failOrRequeueWrites(List<PendingWrite> abandonedWrites, DiskError error) {
         failWrites(abandonedWrites.subList(0, 1), error);
-        List<PendingWrite> requeuedWrites = new ArrayList<>();
-        for (PendingWrite write : abandonedWrites.subList(1, abandonedWrites.size())) {
+        List<PendingWrite> laterWrites = new ArrayList<>(abandonedWrites.subList(1, abandonedWrites.size()));
+        laterWrites.addAll(unsentWrites);
+        unsentWrites.clear();
+        for (PendingWrite write : laterWrites) {
             if (write.handle().isRevoked()) {
                 write.handle().rejectWrite(write);
             } else if (error == DiskError.NO_SPACE && write.data() != null) {
                 // Each would otherwise end another session, and resend all that follow it.
                 failWrites(List.of(write), error);
             } else {
-                requeuedWrites.add(write);
+                unsentWrites.add(write);
             }
         }
-        unsentWrites.addAll(0, requeuedWrites);
     }
 
     private void proposeSession(

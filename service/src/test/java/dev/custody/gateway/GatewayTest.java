@@ -332,6 +332,24 @@ final class GatewayTest {
     }
 
     @Test
+    void failsWriteThatWasSubmittedBeforeAnEarlierOneReportedNoSpace() {
+        DiskHandle handle = first.attachAndWrite(1);
+        group.setFull(true);
+        CompletableFuture<DiskError> refused = startWrite(handle, 1, 2);
+        first.client.pollCall().deliverTo(group);
+        runTasks();
+        group.setFull(false);
+        assertThat(refused).isNotDone();
+
+        CompletableFuture<DiskError> later = startWrite(handle, 2, 3);
+        first.deliverCalls();
+
+        assertThat(refused.resultNow()).isEqualTo(DiskError.NO_SPACE);
+        assertThat(later.resultNow()).isEqualTo(DiskError.NO_SPACE);
+        assertThat(group.readContent(1, 2)).containsOnly(0);
+    }
+
+    @Test
     void appliesZeroesThatFollowAWriteWithoutSpace() {
         DiskHandle handle = first.attachAndWrite(1);
         group.setFull(true);

@@ -31,8 +31,14 @@ final class ContinuityChecks implements ClientChecks {
         return expectedBackups;
     }
 
-    void recordRestore(byte[] backupImage) {
+    /** Returns the check of the backup that the restore makes. The oracle releases the disks only from writes that it holds. */
+    Consumer<byte[]> beginRestore(byte[] backupImage) {
+        Version mirrored = oracle.getMirroredVersion();
         oracle.recordRestore(oracle.identifyImage(backupImage, "the restored backup"));
+        return replacedImage -> {
+            Version replaced = oracle.identifyImage(replacedImage, "the restore's backup");
+            assertThat(replaced.includes(mirrored)).as("the restore's backup holds %s, which lacks mirrored %s", replaced, mirrored).isTrue();
+        };
     }
 
     @Override

@@ -29,7 +29,7 @@ final class DiskClient {
     /** A reply crosses the region's network once, which may reorder it. */
     private static final long MAX_REPLY_DELAY_MILLIS = 305;
 
-    private record SentWrite(int imageOffset, byte[] data) {}
+    private record SentWrite(int imageOffset, byte[] data, boolean isZeroing) {}
 
     private final Scheduler scheduler;
     private final SimulatedRegion region;
@@ -159,7 +159,7 @@ final class DiskClient {
             if (version != null) {
                 unanswered.add(version);
                 Runnable scheduleLateWrites = abandoned.prepareLateWrites(current, diskIndex);
-                burst.add(new SentWrite(diskIndex * CHECKED_BYTES + offset, data));
+                burst.add(new SentWrite(diskIndex * CHECKED_BYTES + offset, data, isZeroing));
                 int sentCount = burst.size();
                 current.write(
                         diskIndex,
@@ -170,21 +170,22 @@ final class DiskClient {
                             scheduleLateWrites.run();
                             handleAcknowledgement(current, version, sendMillis);
                         },
-                        () -> allowLaterWrites(parent, burst.subList(sentCount, burst.size())));
+                        () -> allowLaterZeroing(parent, burst.subList(sentCount, burst.size())));
             }
         }
     }
 
-    /** A write that is refused for lack of space does not stop those behind it, each of which may be refused too. */
-    private void allowLaterWrites(Version parent, List<SentWrite> laterWrites) {
+    /** A write that is refused for lack of space fails the writes with data behind it. Zeroing goes on, or is refused for a partial block. */
+    private void allowLaterZeroing(Version parent, List<SentWrite> laterWrites) {
         for (int index = 0; index < laterWrites.size(); index++) {
             SentWrite write = laterWrites.get(index);
+if (!write.isZeroing()) { continue; }
             byte[] image = parent.copyImage();
             System.arraycopy(write.data(), 0, image, write.imageOffset(), write.data().length);
             Version version = oracle.addVersion(parent, image);
             if (version != null) {
                 unanswered.add(version);
-                allowLaterWrites(version, laterWrites.subList(index + 1, laterWrites.size()));
+                allowLaterZeroing(version, laterWrites.subList(index + 1, laterWrites.size()));
             }
         }
     }

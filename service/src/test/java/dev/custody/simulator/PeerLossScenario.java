@@ -264,18 +264,11 @@ final class PeerLossScenario {
                 .isEqualTo(Outcome.DONE);
         deployment.record(takeover.message());
         if (takeover.backupId() != null) {
-            if (takeover.message().contains("mirrored during the split")
-                    && remaining.checks().containsKey(groupName)) {
-                // The adopted branch must hold all that was reported as mirrored, before the restore replaces it.
-                remaining.awaitVerifiedDisks(groupName);
-                remaining.checks().get(groupName).recordRestore(remaining.readImage(groupName, takeover.backupId()));
-            }
-            // The group's client attaches as soon as the region is active, so the restore needs force.
-            CommandResult restore = remaining.runJob(
-                    groupName, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(takeover.backupId()));
-            assertThat(restore.outcome())
-                    .as("restore without the peer: %s", restore)
-                    .isEqualTo(Outcome.DONE);
+            restoreBackup(
+                    remaining,
+                    groupName,
+                    takeover.backupId(),
+                    takeover.message().contains("mirrored during the split") ? remaining.checks().get(groupName) : null);
         }
         return takeover.message().contains("recovered from a snapshot")
                 || takeover.message().contains("recovered from the final snapshot");
@@ -329,5 +322,20 @@ final class PeerLossScenario {
         assertThat(replacement.readImage(groupName, null))
                 .as("disks of the replacement")
                 .isEqualTo(remaining.readImage(groupName, null));
+    }
+
+    /** {@code checks} is null unless a branch was adopted, whose writes must then move from the disks to the restore's backup. */
+    private static void restoreBackup(Site site, String groupName, String backupId, ContinuityChecks checks) {
+        Consumer<byte[]> checkReplacedDisks = null;
+        if (checks != null) {
+            site.awaitVerifiedDisks(groupName);
+            checkReplacedDisks = checks.beginRestore(site.readImage(groupName, backupId));
+        }
+        // The group's client attaches as soon as the region is active, so the restore needs force.
+        CommandResult restore = site.runJob(groupName, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(backupId));
+        assertThat(restore.outcome()).as("restore without the peer: %s", restore).isEqualTo(Outcome.DONE);
+        if (checkReplacedDisks != null) {
+            checkReplacedDisks.accept(site.readImage(groupName, restore.backupId()));
+        }
     }
 }
