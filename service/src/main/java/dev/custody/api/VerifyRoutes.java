@@ -1,22 +1,22 @@
 package dev.custody.api;
 
-import dev.custody.control.ChangeScope;
-import dev.custody.api.model.RebuildView;
-import dev.custody.model.NodeId;
-import dev.custody.model.Placement;
-import java.util.stream.Stream;
-import dev.custody.api.model.RebuildRequest;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.DigestRequest;
 import dev.custody.api.model.PinRequest;
 import dev.custody.api.model.PinnedSnapshot;
 import dev.custody.api.model.RangeDigest;
+import dev.custody.api.model.RebuildRequest;
+import dev.custody.api.model.RebuildView;
+import dev.custody.control.ChangeScope;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
 import dev.custody.security.Role;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Pinning a snapshot and digesting its ranges, from which a client compares all replicas, and rebuilding those that differ. */
 record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
@@ -44,7 +44,7 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
     }
 
     private PinnedSnapshot pinSnapshot(Placement placement, PinRequest request) {
- String groupName = placement.groupName();
+        String groupName = placement.groupName();
         GroupReply.Pinned pinned = calls.callGroup(
                 groupName, new GroupRequest.PinSnapshot(request.snapshot()), GroupCalls.COMMAND_TIMEOUT);
         if (pinned.exceedsLimit()) {
@@ -57,15 +57,18 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
     }
 
     private RangeDigest digestRange(Placement placement, DigestRequest request) {
- String groupName = placement.groupName();
+        String groupName = placement.groupName();
         ApiCall.checkPresent("snapshot", request.snapshot());
         ApiCall.checkPresent("disk", request.disk());
         if (request.node() != null && !listInSyncNodes(placement).contains(request.node())) {
-            throw new ApiException(ApiError.Code.REFUSED, "node \"%s\" has no in-sync replica of group \"%s\"".formatted(request.node(), groupName));
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "node \"%s\" has no in-sync replica of group \"%s\"".formatted(request.node(), groupName));
         }
         GroupReply.Digest digest = calls.callGroup(
                 groupName,
-                new GroupRequest.DigestRange(request.snapshot(), request.disk(), request.offset(), request.endOffset(), request.node()),
+                new GroupRequest.DigestRange(
+                        request.snapshot(), request.disk(), request.offset(), request.endOffset(), request.node()),
                 DIGEST_TIMEOUT);
         return switch (digest.error()) {
             case null ->
@@ -98,11 +101,15 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
                     .formatted(nodeNames, listReplicaNodes(placement), groupName));
         }
         call.beginChange(ChangeScope.REGION);
-        var request = new GroupRequest.RebuildReplicas(nodeNames.stream().distinct().toList(), dryRun);
-        List<String> sourceNodes = calls.callGroup(groupName, request, GroupCalls.COMMAND_TIMEOUT).sourceNodes();
+        var request =
+                new GroupRequest.RebuildReplicas(nodeNames.stream().distinct().toList(), dryRun);
+        List<String> sourceNodes =
+                calls.callGroup(groupName, request, GroupCalls.COMMAND_TIMEOUT).sourceNodes();
         if (sourceNodes.isEmpty()) {
-            throw new ApiException(ApiError.Code.REFUSED,
-                    "group \"%s\" has no intact in-sync replica outside nodes=%s to copy from".formatted(groupName, request.nodeNames()));
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "group \"%s\" has no intact in-sync replica outside nodes=%s to copy from"
+                            .formatted(groupName, request.nodeNames()));
         }
         return new RebuildView(dryRun, groupName, request.nodeNames(), sourceNodes);
     }
@@ -112,6 +119,9 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
     }
 
     private static List<String> listReplicaNodes(Placement placement) {
-        return Stream.concat(placement.replicas().stream(), listInSyncNodes(placement).stream()).distinct().sorted().toList();
+        return Stream.concat(placement.replicas().stream(), listInSyncNodes(placement).stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 }

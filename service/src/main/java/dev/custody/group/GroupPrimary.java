@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import dev.custody.group.command.ReplicaRebuild;
 import dev.custody.group.backup.BackupExpiry;
 import dev.custody.group.backup.CloneBlocks;
 import dev.custody.group.backup.CloneCompletion;
@@ -14,6 +13,7 @@ import dev.custody.group.command.CustodyCommands;
 import dev.custody.group.command.FailoverSource;
 import dev.custody.group.command.FailoverTarget;
 import dev.custody.group.command.GroupChanges;
+import dev.custody.group.command.ReplicaRebuild;
 import dev.custody.group.command.ResyncRequests;
 import dev.custody.group.command.ServerStartWaiter;
 import dev.custody.group.command.SpecChanges;
@@ -317,7 +317,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 sendDescription(respond, () -> resyncs.describeProgress(progress));
             case GroupRequest.DiffWithFork _ -> divergence.diffWithFork(respond);
             case GroupRequest.PinSnapshot pin -> snapshotPins.pinSnapshot(pin, respond);
-            case GroupRequest.DigestRange _ -> throw new IllegalArgumentException("request=%s is served by SnapshotDigests".formatted(request));
+            case GroupRequest.DigestRange _ ->
+                throw new IllegalArgumentException("request=%s is served by SnapshotDigests".formatted(request));
             case GroupRequest.RebuildReplicas rebuild -> ReplicaRebuild.rebuildReplicas(context, rebuild, respond);
             case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
             case GroupRequest.Release release -> commands.release(release, respond);

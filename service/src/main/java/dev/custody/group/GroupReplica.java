@@ -1,7 +1,5 @@
 package dev.custody.group;
 
-import java.util.List;
-import dev.custody.storage.CorruptDataException;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.peer.ArrivalTimes;
@@ -21,8 +19,10 @@ import dev.custody.replication.StateMachine;
 import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.runtime.flow.TrafficClass;
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +78,12 @@ final class GroupReplica implements StateMachine {
             }
         }
         if (command instanceof GroupCommand.RebuildReplicas(List<String> nodeNames)
-                && nodeNames.contains(shard.context().regionNetwork().getLocalNode().name())) {
-            shard.store().openGroup(groupId).reportDamage(new CorruptDataException("an operator has requested its rebuild at index=" + entry.index()));
+                && nodeNames.contains(
+                        shard.context().regionNetwork().getLocalNode().name())) {
+            shard.store()
+                    .openGroup(groupId)
+                    .reportDamage(new CorruptDataException(
+                            "an operator has requested its rebuild at index=" + entry.index()));
         }
         notifyFailpoints(command);
         state.apply(entry.index(), command, new EntryEditor(layers, entry));

@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import dev.custody.group.rpc.GroupRequest;
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
@@ -20,6 +19,7 @@ import dev.custody.group.rpc.AttachmentLister;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.LocalClients;
 import dev.custody.group.rpc.RoutingGroupClient;
 import dev.custody.group.state.GroupState;

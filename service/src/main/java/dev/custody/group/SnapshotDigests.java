@@ -2,34 +2,35 @@ package dev.custody.group;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import java.security.MessageDigest;
-import dev.custody.model.NodeId;
-import java.nio.ByteBuffer;
-import dev.custody.replication.ReplicaManager;
-import dev.custody.model.BlockBatch;
-import dev.custody.group.rpc.GroupRequest;
-import dev.custody.group.rpc.GroupReply;
-import java.util.UUID;
+
 import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupMessage.Call;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupReply.Digest;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.rpc.GroupRequest.DigestRange;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.SnapshotChain.Retained;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
+import dev.custody.model.Digests;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
-import dev.custody.model.Digests;
-import java.util.Objects;
-import dev.custody.group.rpc.GroupMessage;
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicaManager;
 import dev.custody.replication.StateMachine;
-import java.util.Set;
 import dev.custody.storage.CorruptDataException;
-import dev.custody.mirror.Layout;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LostBlockException;
-import java.util.HashSet;
-import dev.custody.model.Blocks;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.time.Duration;
-import dev.custody.group.rpc.GroupMessage.Call;
-import dev.custody.group.rpc.GroupReply.Digest;
-import dev.custody.group.rpc.GroupRequest.DigestRange;
-import dev.custody.mirror.SnapshotChain.Retained;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Digests ranges of pinned snapshots on this node's replicas, in any role. It reads and hashes on background threads. */
 final class SnapshotDigests {
@@ -125,17 +126,18 @@ final class SnapshotDigests {
                     Blocks.toEndAddress(diskNumber, request.endOffset()),
                     Math.min(STEP_BLOCK_COUNT, MAX_DIGESTED_BLOCK_COUNT - blockCount),
                     STEP_BLOCK_COUNT);
-            replica.getLayers().readChangesInBackground(
-                    query,
-                    _ -> {},
-                    slice -> {
-                        endStep.run();
-                        digestSlice(slice, diskNumber);
-                    },
-                    damage -> {
-                        endStep.run();
-                        reportDamage(damage);
-                    });
+            replica.getLayers()
+                    .readChangesInBackground(
+                            query,
+                            _ -> {},
+                            slice -> {
+                                endStep.run();
+                                digestSlice(slice, diskNumber);
+                            },
+                            damage -> {
+                                endStep.run();
+                                reportDamage(damage);
+                            });
             return true;
         }
 
@@ -143,7 +145,10 @@ final class SnapshotDigests {
             if (disk == null) {
                 return DiskError.UNKNOWN_DISK;
             }
-            return offset < 0 || offset % BLOCK_BYTES != 0 || offset >= request.endOffset() || request.endOffset() > disk.sizeBytes()
+            return offset < 0
+                            || offset % BLOCK_BYTES != 0
+                            || offset >= request.endOffset()
+                            || request.endOffset() > disk.sizeBytes()
                     ? DiskError.OUT_OF_RANGE
                     : null;
         }
@@ -181,7 +186,8 @@ final class SnapshotDigests {
         }
 
         private void reportDamage(CorruptDataException damage) {
-            if (!Objects.equals(replicas.findStateMachine(groupId), scannedReplica) || replicas.reportDamage(groupId, damage)) {
+            if (!Objects.equals(replicas.findStateMachine(groupId), scannedReplica)
+                    || replicas.reportDamage(groupId, damage)) {
                 requestRetry();
             } else {
                 sendDigest(DiskError.CORRUPT_DATA);
@@ -189,7 +195,10 @@ final class SnapshotDigests {
         }
 
         private void sendDigest(@Nullable DiskError error) {
-            finishCall(new GroupMessage.Response(groupId, key.callId(), new Digest(error, digest.digest(), offset, (long) blockCount * BLOCK_BYTES)));
+            finishCall(new GroupMessage.Response(
+                    groupId,
+                    key.callId(),
+                    new Digest(error, digest.digest(), offset, (long) blockCount * BLOCK_BYTES)));
         }
 
         private void finishCall(GroupMessage reply) {

@@ -1,7 +1,5 @@
 package dev.custody.replication;
 
-import dev.custody.model.LogPosition;
-import java.util.function.Consumer;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.RepairBlocks;
 import dev.custody.replication.ReplicationMessage.RepairRefusal;
@@ -170,22 +168,25 @@ final class BlockRepairer {
 
     /** Sends the blocks from the start of {@code range} to {@code endAddress}, or to the first one damaged here. */
     private void sendIntactBlocks(NodeId requester, DamagedBlocks range, long endAddress) {
-        if (!getStore().containsLayer(range.layerId())) {
-            return;
-        }
-        LogPosition applied = replica.getCopy().getAppliedPosition();
-        var query = new Layers.Query(Layers.EMPTY, range.layerId(), range.startAddress(), endAddress, MAX_REPLY_BLOCK_COUNT, MAX_REPLY_BLOCK_COUNT);
-        Consumer<Layers.BlockSlice> sendSlice = slice -> context.outbox().send(requester,
-                new RepairBlocks(replica.getGroupId(), range, slice.endAddress(), slice.blocks(), applied.index(), applied.term()));
-        // The store reports the damage to its listener, which starts the repair here.
-        getStore().getLayers().readChangesInBackground(query, _ -> {}, sendSlice, damage -> {
-            DamagedBlocks damaged = damage.getDamagedBlocks();
+        try {
+            Layers.BlockSlice slice = getStore()
+                    .getLayers()
+                    .readChanges(
+                            Layers.EMPTY, range.layerId(), range.startAddress(), endAddress, MAX_REPLY_BLOCK_COUNT);
+            long appliedIndex = getStore().getAppliedIndex();
+            long appliedTerm = getStore().getLog().getTerm(appliedIndex);
+            var reply = new RepairBlocks(
+                    replica.getGroupId(), range, slice.endAddress(), slice.blocks(), appliedIndex, appliedTerm);
+            context.outbox().send(requester, reply);
+        } catch (CorruptDataException exception) {
+            // The store reports the damage to its listener, which starts the repair here.
+            DamagedBlocks damaged = exception.getDamagedBlocks();
             if (damaged != null && damaged.startAddress() > range.startAddress()) {
                 sendIntactBlocks(requester, range, damaged.startAddress());
             } else if (damaged != null) {
                 context.outbox().send(requester, new RepairRefusal(replica.getGroupId(), range));
             }
-        });
+        }
     }
 
     private void addRepair(DamagedBlocks range, CorruptDataException cause) {

@@ -128,6 +128,14 @@ final class Outbox {
         }
     }
 
+    /** Returns whether this node's {@code availableBytes} have halved or doubled since its last heartbeat reply to {@code destination}. */
+    boolean recordReportedSpace(NodeId destination, long availableBytes) {
+        Channel channel = getChannel(destination);
+        long previousBytes = channel.reportedLocalBytes;
+        channel.reportedLocalBytes = availableBytes;
+        return Math.max(previousBytes, availableBytes) / 2 > Math.min(previousBytes, availableBytes);
+    }
+
     void recordAvailableBytes(NodeId sender, long availableBytes, long extendedBytes) {
         Channel channel = getChannel(sender);
         channel.availableBytes = availableBytes;
@@ -179,6 +187,7 @@ final class Outbox {
         final PermitQueue readPermits = new PermitQueue(loop, MAX_BACKGROUND_READ_COUNT);
         long payloadByteCount;
         long extendedBytes;
+        long reportedLocalBytes;
         boolean creditWithheldByDestination;
 
         /** Unlimited until the first report, which precedes the first acknowledgement. */

@@ -1,6 +1,5 @@
 package dev.custody.replication;
 
-import java.util.ArrayList;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
@@ -12,6 +11,7 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaExport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

@@ -244,7 +244,8 @@ public final class ReplicaManager {
         if (message instanceof LeaseRequest request) {
             context.detector().recordRequest(sender);
             LeaseReply reply = context.leases().answerRequest(sender, request, context.store());
-            context.detector().sendMessage(sender.name(), reply, request.batched());
+            boolean isUrgent = context.outbox().recordReportedSpace(sender, reply.availableBytes());
+            context.detector().sendMessage(sender.name(), reply, request.batched() && !isUrgent);
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
             context.leases().recordReply(sender, reply);
             if (reply.stateUsage() != null) {

@@ -6,7 +6,8 @@ public interface BlockingQueries {
      * Lists the extents in {@code [startAddress, endAddress)} written between the two layers, reading no data. It always
      * makes progress, and stops early after {@code maxExtentCount} extents or a comparable amount of work.
      */
-    Layers.ExtentSlice listChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount);
+    Layers.ExtentSlice listChanges(
+            long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount);
 
     /**
      * Reads the extents of {@link #listChanges} as they are in {@code layerId}, verifying checksums. It always makes
@@ -14,5 +15,6 @@ public interface BlockingQueries {
      *
      * @throws CorruptDataException if stored data fails its checksum
      */
-    Layers.BlockSlice readChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount);
+    Layers.BlockSlice readChanges(
+            long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount);
 }

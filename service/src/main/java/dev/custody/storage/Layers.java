@@ -67,7 +67,8 @@ public interface Layers extends BlockingQueries {
      * from its start address, read {@code layerId} within those, and read {@code baseLayerId} anywhere. In a view of {@link
      * #markLostBlocks}, the first read of a lost block aborts {@code work}; {@code onEnd} then runs, and the next call gets a marker.
      */
-    void runQueriesInBackground(Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage);
+    void runQueriesInBackground(
+            Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage);
 
     /** Like {@link #listChanges}, without blocking. It ignores the query's {@code maxBlockCount}. */
     void listChangesInBackground(Query query, Consumer<ExtentSlice> onSlice, Consumer<CorruptDataException> onDamage);

@@ -266,18 +266,18 @@ public final class InMemoryVolume implements Volume {
 
     @Override
     public long getFreeBytes() {
-accessListener.run();
+        accessListener.run();
         return Math.clamp(capacityBytes - getAllocatedBytes(), 0, maxFreeBytes);
     }
 
     @Override
     public long getCapacityBytes() {
-accessListener.run();
+        accessListener.run();
         return capacityBytes;
     }
 
     private InMemoryFile getFile(String name) {
-accessListener.run();
+        accessListener.run();
         InMemoryFile file = files.get(name);
         if (file == null) {
             throw new CorruptDataException("file=%s is missing".formatted(name));

@@ -23,6 +23,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private final RandomGenerator random;
     private long monotonicOriginMillis;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private Duration minBackgroundDelay = MIN_BACKGROUND_DELAY;
     private Duration maxBackgroundDelay = Duration.ofMillis(2);
     private LongSupplier holdCounter = () -> 0;
     private Consumer<Runnable> callbackHolder = _ -> {};
@@ -78,6 +79,13 @@ public final class SimulatedEventLoop implements EventLoop {
 
     /** Sets the upper bound of the random delays before background work and before its callback. */
     public void setMaxBackgroundDelay(Duration delay) {
+        minBackgroundDelay = MIN_BACKGROUND_DELAY;
+        maxBackgroundDelay = delay;
+    }
+
+    /** Makes each of those delays exactly {@code delay}. */
+    public void setFixedBackgroundDelay(Duration delay) {
+        minBackgroundDelay = delay;
         maxBackgroundDelay = delay;
     }
 
@@ -122,7 +130,7 @@ public final class SimulatedEventLoop implements EventLoop {
     public <T> void runInBackground(Supplier<T> work, Consumer<T> callback) {
         schedule(drawBackgroundDelay(), () -> {
             long previousCount = holdCounter.getAsLong();
-isOnLoopThread = false;
+            isOnLoopThread = false;
             T result = work.get();
             if (holdCounter.getAsLong() == previousCount) {
                 schedule(drawBackgroundDelay(), () -> callback.accept(result));
@@ -148,7 +156,7 @@ isOnLoopThread = false;
     }
 
     private Duration drawBackgroundDelay() {
-        return scheduler.drawDuration(MIN_BACKGROUND_DELAY, maxBackgroundDelay);
+        return scheduler.drawDuration(minBackgroundDelay, maxBackgroundDelay);
     }
 
     private void scheduleDispatch() {
@@ -162,9 +170,9 @@ isOnLoopThread = false;
     private void dispatchTask() {
         dispatchScheduled = false;
         if (isRunning()) {
-isOnLoopThread = true;
+            isOnLoopThread = true;
             tasks.remove().run();
-isOnLoopThread = false;
+            isOnLoopThread = false;
             scheduleDispatch();
         }
     }

@@ -37,7 +37,9 @@ final class ContinuityChecks implements ClientChecks {
         oracle.recordRestore(oracle.identifyImage(backupImage, "the restored backup"));
         return replacedImage -> {
             Version replaced = oracle.identifyImage(replacedImage, "the restore's backup");
-            assertThat(replaced.includes(mirrored)).as("the restore's backup holds %s, which lacks mirrored %s", replaced, mirrored).isTrue();
+            assertThat(replaced.includes(mirrored))
+                    .as("the restore's backup holds %s, which lacks mirrored %s", replaced, mirrored)
+                    .isTrue();
         };
     }
 

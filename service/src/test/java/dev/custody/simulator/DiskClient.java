@@ -179,7 +179,9 @@ final class DiskClient {
     private void allowLaterZeroing(Version parent, List<SentWrite> laterWrites) {
         for (int index = 0; index < laterWrites.size(); index++) {
             SentWrite write = laterWrites.get(index);
-if (!write.isZeroing()) { continue; }
+            if (!write.isZeroing()) {
+                continue;
+            }
             byte[] image = parent.copyImage();
             System.arraycopy(write.data(), 0, image, write.imageOffset(), write.data().length);
             Version version = oracle.addVersion(parent, image);

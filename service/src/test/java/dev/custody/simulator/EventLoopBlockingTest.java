@@ -1,16 +1,17 @@
 package dev.custody.simulator;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.custody.group.rpc.GroupRequest;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.time.Duration;
-import dev.custody.simulation.SimulatedEventLoop;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event loop that waits for the file system stalls all groups of its shard, and its heartbeats. */
@@ -50,7 +51,12 @@ final class EventLoopBlockingTest {
     void comparesWithForkWithoutBlocking() {
         divergeFromStandby();
 
-        assertThat(pair.north.awaitReply(GROUP_NAME, new GroupRequest.DiffWithFork()).disks().getLast().differingBytes()).isEqualTo(DATA_BYTES);
+        assertThat(pair.north
+                        .awaitReply(GROUP_NAME, new GroupRequest.DiffWithFork())
+                        .disks()
+                        .getLast()
+                        .differingBytes())
+                .isEqualTo(DATA_BYTES);
 
         assertThat(blockingCalls).isEmpty();
     }
@@ -89,10 +95,11 @@ final class EventLoopBlockingTest {
     }
 
     private void recordStack() {
-        List<String> stack = StackWalker.getInstance().walk(frames -> frames
-                .takeWhile(frame -> !frame.getClassName().equals(SimulatedEventLoop.class.getName()))
-                .map(frame -> frame.getFileName().replace("java", frame.getMethodName()))
-                .toList());
+        List<String> stack = StackWalker.getInstance()
+                .walk(frames -> frames.takeWhile(
+                                frame -> !frame.getClassName().equals(SimulatedEventLoop.class.getName()))
+                        .map(frame -> frame.getFileName().replace("java", frame.getMethodName()))
+                        .toList());
         if (!stack.contains("InMemoryVolume.readIfCached")) {
             blockingCalls.add(stack);
         }

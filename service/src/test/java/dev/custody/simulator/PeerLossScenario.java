@@ -268,7 +268,9 @@ final class PeerLossScenario {
                     remaining,
                     groupName,
                     takeover.backupId(),
-                    takeover.message().contains("mirrored during the split") ? remaining.checks().get(groupName) : null);
+                    takeover.message().contains("mirrored during the split")
+                            ? remaining.checks().get(groupName)
+                            : null);
         }
         return takeover.message().contains("recovered from a snapshot")
                 || takeover.message().contains("recovered from the final snapshot");
@@ -332,8 +334,11 @@ final class PeerLossScenario {
             checkReplacedDisks = checks.beginRestore(site.readImage(groupName, backupId));
         }
         // The group's client attaches as soon as the region is active, so the restore needs force.
-        CommandResult restore = site.runJob(groupName, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(backupId));
-        assertThat(restore.outcome()).as("restore without the peer: %s", restore).isEqualTo(Outcome.DONE);
+        CommandResult restore =
+                site.runJob(groupName, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(backupId));
+        assertThat(restore.outcome())
+                .as("restore without the peer: %s", restore)
+                .isEqualTo(Outcome.DONE);
         if (checkReplacedDisks != null) {
             checkReplacedDisks.accept(site.readImage(groupName, restore.backupId()));
         }

@@ -1,23 +1,24 @@
 package dev.custody.simulator;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.UUID;
-import org.junit.jupiter.params.ParameterizedTest;
+
 import dev.custody.group.rpc.GroupReply;
-import dev.custody.storage.engine.EarlierRelease;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.JobAction;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Stream;
-import java.util.Arrays;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.storage.engine.EarlierRelease;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import dev.custody.group.rpc.GroupRequest;
-import static dev.custody.simulator.PairFixture.GROUP_NAME;
-import static dev.custody.simulator.BackupFixture.completeJob;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReplicaVerificationTest {
     private static final int DATA_BYTES = 16 * BLOCK_BYTES;
@@ -31,7 +32,11 @@ final class ReplicaVerificationTest {
         pair.awaitMirrored();
         pair.scheduler.runFor(Duration.ofMinutes(2));
         List<String> wrongNodes = Stream.of(nodeIndexes.split(" "))
-                .map(index -> pair.north.region().listNodes().get(Integer.parseInt(index)).getName())
+                .map(index -> pair.north
+                        .region()
+                        .listNodes()
+                        .get(Integer.parseInt(index))
+                        .getName())
                 .toList();
         pair.restartRegion(pair.north, node -> {
             if (wrongNodes.contains(node.getName())) {
@@ -55,10 +60,16 @@ final class ReplicaVerificationTest {
         PairFixture pair = new PairFixture();
         List<String> nodeNames = List.copyOf(pair.north.region().listNodeNames());
 
-        assertThat(pair.north.awaitReply(GROUP_NAME, new GroupRequest.RebuildReplicas(nodeNames, false)).sourceNodes()).isEmpty();
+        assertThat(pair.north
+                        .awaitReply(GROUP_NAME, new GroupRequest.RebuildReplicas(nodeNames, false))
+                        .sourceNodes())
+                .isEmpty();
 
         pair.scheduler.runFor(Duration.ofSeconds(2));
-        assertThat(pair.north.awaitReply(GROUP_NAME, new GroupRequest.RebuildReplicas(List.of(), true)).sourceNodes()).containsExactlyInAnyOrderElementsOf(nodeNames);
+        assertThat(pair.north
+                        .awaitReply(GROUP_NAME, new GroupRequest.RebuildReplicas(List.of(), true))
+                        .sourceNodes())
+                .containsExactlyInAnyOrderElementsOf(nodeNames);
     }
 
     @Test
@@ -67,21 +78,32 @@ final class ReplicaVerificationTest {
         var target = new JobTarget(fixture.backupId, "restored", false);
         completeJob(fixture.north, JobAction.RESTORE_AS_GROUP, target);
         fixture.pair.awaitMirrored(fixture.north, "restored");
-        assertThat(fixture.north.runJob("restored", JobAction.DELETE_GROUP, true, JobTarget.NONE).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(fixture.north
+                        .runJob("restored", JobAction.DELETE_GROUP, true, JobTarget.NONE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
         fixture.pair.scheduler.runFor(Duration.ofSeconds(30));
         fixture.south.region().listNodes().forEach(SimulatedNode::fillVolume);
         fixture.pair.scheduler.runFor(Duration.ofSeconds(2));
 
         completeJob(fixture.north, JobAction.RESTORE_AS_GROUP, target);
 
-        assertThat(fixture.north.awaitReply("restored", new GroupRequest.PinSnapshot(null)).snapshotId()).isNull();
+        assertThat(fixture.north
+                        .awaitReply("restored", new GroupRequest.PinSnapshot(null))
+                        .snapshotId())
+                .isNull();
         fixture.south.region().listNodes().forEach(SimulatedNode::freeVolume);
         fixture.pair.awaitMirrored(fixture.north, "restored");
-        assertThat(fixture.north.awaitReply("restored", new GroupRequest.PinSnapshot(null)).disks()).isNotEmpty();
+        assertThat(fixture.north
+                        .awaitReply("restored", new GroupRequest.PinSnapshot(null))
+                        .disks())
+                .isNotEmpty();
     }
 
     private static List<String> listNodesThatDifferFromStandby(PairFixture pair) {
-        UUID snapshotId = pair.south.awaitReply(GROUP_NAME, new GroupRequest.PinSnapshot(null)).snapshotId();
+        UUID snapshotId = pair.south
+                .awaitReply(GROUP_NAME, new GroupRequest.PinSnapshot(null))
+                .snapshotId();
         byte[] expected = readDigest(pair.south, snapshotId, null);
         return pair.north.region().listNodes().stream()
                 .map(SimulatedNode::getName)
@@ -90,7 +112,9 @@ final class ReplicaVerificationTest {
     }
 
     private static byte[] readDigest(Site site, UUID snapshotId, String nodeName) {
-        GroupReply.Digest digest = site.awaitReply(GROUP_NAME, new GroupRequest.DigestRange(snapshotId, GroupOracle.DISK_NAMES.getFirst(), 0, DATA_BYTES, nodeName));
+        GroupReply.Digest digest = site.awaitReply(
+                GROUP_NAME,
+                new GroupRequest.DigestRange(snapshotId, GroupOracle.DISK_NAMES.getFirst(), 0, DATA_BYTES, nodeName));
         assertThat(digest.error()).isNull();
         return digest.sha256();
     }

@@ -2,13 +2,23 @@ package dev.custody.cli.client;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
-import java.util.Comparator;
-import java.util.Map;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.DigestRequest;
+import dev.custody.api.model.PinnedSnapshot;
+import dev.custody.api.model.RangeDigest;
+import dev.custody.model.DiskSpec;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
+
 /** Compares one snapshot of a group on all replicas of both regions by digests, and bisects a mismatch down to its blocks. */
 public final class GroupVerifier {
     /** The standby's snapshot changes every few seconds, and may do so between the two pins. */
@@ -23,7 +33,13 @@ public final class GroupVerifier {
      * @param equalDataBytes the allocated data found equal
      * @param replicas those that were compared to the end
      */
-    public record Result(String group, UUID snapshot, long equalDataBytes, List<Range> differingRanges, List<Replica> replicas, List<UncomparedReplica> uncomparedReplicas) {}
+    public record Result(
+            String group,
+            UUID snapshot,
+            long equalDataBytes,
+            List<Range> differingRanges,
+            List<Replica> replicas,
+            List<UncomparedReplica> uncomparedReplicas) {}
 
     public record Replica(String region, String node) {}
 
@@ -39,7 +55,8 @@ public final class GroupVerifier {
     }
 
     /** Bytes that differ between replicas, or that one cannot read. No replica in the regions {@code unreadableIn} can. */
-    public record Range(String disk, long offsetBytes, long lengthBytes, List<String> unreadableIn, List<Version> versions) {}
+    public record Range(
+            String disk, long offsetBytes, long lengthBytes, List<String> unreadableIn, List<Version> versions) {}
 
     private final ClusterClient cluster;
     private final String groupName;
@@ -85,7 +102,8 @@ public final class GroupVerifier {
         }
         throw new ApiException(
                 ApiError.Code.REFUSED,
-                "the regions hold no common snapshot of group %s; see custody group show %s".formatted(groupName, groupName));
+                "the regions hold no common snapshot of group %s; see custody group show %s"
+                        .formatted(groupName, groupName));
     }
 
     private void addReplicas(ApiClient region, PinnedSnapshot pinned) {
@@ -113,16 +131,22 @@ public final class GroupVerifier {
     private Map<RangeDigest, List<Replica>> readDigests(DigestRequest range) {
         Map<Replica, Future<RangeDigest>> tasks = new LinkedHashMap<>();
         for (Replica replica : replicas) {
-            var request = new DigestRequest(range.snapshot(), range.disk(), range.offset(), range.endOffset(), replica.node());
-            tasks.put(replica, BackgroundTasks.EXECUTOR.submit(() -> cluster.getRegion(replica.region()).digestRange(groupName, request)));
+            var request = new DigestRequest(
+                    range.snapshot(), range.disk(), range.offset(), range.endOffset(), replica.node());
+            tasks.put(
+                    replica,
+                    BackgroundTasks.EXECUTOR.submit(
+                            () -> cluster.getRegion(replica.region()).digestRange(groupName, request)));
         }
         Map<RangeDigest, List<Replica>> digests = new LinkedHashMap<>();
         tasks.forEach((replica, task) -> {
             try {
-                digests.computeIfAbsent(BackgroundTasks.awaitResult(task), _ -> new ArrayList<>()).add(replica);
+                digests.computeIfAbsent(BackgroundTasks.awaitResult(task), _ -> new ArrayList<>())
+                        .add(replica);
             } catch (ApiException exception) {
                 replicas.remove(replica);
-                uncomparedReplicas.add(new UncomparedReplica(replica.region(), replica.node(), String.valueOf(exception.getMessage())));
+                uncomparedReplicas.add(new UncomparedReplica(
+                        replica.region(), replica.node(), String.valueOf(exception.getMessage())));
             }
         });
         return digests;
@@ -130,21 +154,29 @@ public final class GroupVerifier {
 
     private long locateDifferences(DigestRequest range, Map<RangeDigest, List<Replica>> digests) {
         long blockCount = Math.ceilDiv(range.endOffset() - range.offset(), BLOCK_BYTES);
-        if (blockCount > 1 && !isAllDataOrAllZeroes(range, digests.keySet()) && bisectionCount++ < MAX_BISECTION_COUNT) {
+        if (blockCount > 1
+                && !isAllDataOrAllZeroes(range, digests.keySet())
+                && bisectionCount++ < MAX_BISECTION_COUNT) {
             long middleOffset = range.offset() + blockCount / 2 * BLOCK_BYTES;
             return compareRange(narrowRange(range, range.offset(), middleOffset))
                     + compareRange(narrowRange(range, middleOffset, range.endOffset()));
         }
-        addDifference(range, digests.entrySet().stream()
-                .map(entry -> new Version(entry.getValue(), classifyContent(entry.getKey())))
-                .toList());
+        addDifference(
+                range,
+                digests.entrySet().stream()
+                        .map(entry -> new Version(entry.getValue(), classifyContent(entry.getKey())))
+                        .toList());
         return 0;
     }
 
     /** Returns whether every block differs in the same way, as where a file was truncated, so that bisecting finds nothing more. */
     private static boolean isAllDataOrAllZeroes(DigestRequest range, Set<RangeDigest> digests) {
         return digests.stream().allMatch(digest -> digest.sha256() != null && digest.endOffset() == range.endOffset())
-                && digests.stream().map(RangeDigest::dataBytes).sorted().toList().equals(List.of(0L, range.endOffset() - range.offset()));
+                && digests.stream()
+                        .map(RangeDigest::dataBytes)
+                        .sorted()
+                        .toList()
+                        .equals(List.of(0L, range.endOffset() - range.offset()));
     }
 
     private void addDifference(DigestRequest range, List<Version> versions) {
@@ -158,7 +190,8 @@ public final class GroupVerifier {
         }
         List<String> unreadableIn = new ArrayList<>(listRegions(versions, content -> content == Content.UNREADABLE));
         unreadableIn.removeAll(listRegions(versions, content -> content != Content.UNREADABLE));
-        differingRanges.add(new Range(range.disk(), startOffset, range.endOffset() - startOffset, unreadableIn, versions));
+        differingRanges.add(
+                new Range(range.disk(), startOffset, range.endOffset() - startOffset, unreadableIn, versions));
     }
 
     private static List<String> listRegions(List<Version> versions, Predicate<Content> filter) {

@@ -1,10 +1,10 @@
 package dev.custody.cli.client;
 
-import dev.custody.api.model.RebuildRequest;
-import dev.custody.api.model.RebuildView;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.NodeChangeView;
+import dev.custody.api.model.RebuildRequest;
+import dev.custody.api.model.RebuildView;
 import dev.custody.api.model.RegionRecoveryRequest;
 import dev.custody.api.model.RegionRecoveryView;
 import dev.custody.model.Names;
@@ -70,7 +70,8 @@ public final class MaintenanceClient {
 
     public RebuildView rebuildReplicas(String groupName, List<String> nodeNames, boolean dryRun) {
         String path = "/v1/groups/%s/rebuild?dry_run=%s".formatted(Names.checkName("group", groupName), dryRun);
-        return retrier.retryRequest(() -> region.sendChange(path, new RebuildRequest(nodeNames), RebuildView.class, dryRun));
+        return retrier.retryRequest(
+                () -> region.sendChange(path, new RebuildRequest(nodeNames), RebuildView.class, dryRun));
     }
 
     public RegionRecoveryView recoverRegion(List<String> lostMembers, @Nullable String confirmedRisk, boolean dryRun) {

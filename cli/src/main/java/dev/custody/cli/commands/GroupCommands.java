@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
             GroupHistoryCommand.class,
             GroupDiffCommand.class,
             GroupVerifyCommand.class,
- GroupRebuildCommand.class,
+            GroupRebuildCommand.class,
             GroupWaitCommand.class,
             GroupRecoverCommand.class,
             GroupDeleteCommand.class

@@ -1,28 +1,29 @@
 package dev.custody.cli.commands;
 
-import dev.custody.api.model.ApiError;
-import java.util.ArrayList;
-import dev.custody.cli.client.MergedGroup;
-import java.util.Collections;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import dev.custody.cli.client.GroupVerifier.Content;
-import dev.custody.cli.client.GroupVerifier.Replica;
-import dev.custody.cli.client.GroupVerifier.Version;
-import dev.custody.cli.client.GroupVerifier.Range;
-import dev.custody.cli.client.GroupVerifier.Result;
 import static dev.custody.model.Units.formatBytes;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.GroupVerifier;
+import dev.custody.cli.client.GroupVerifier.Range;
+import dev.custody.cli.client.GroupVerifier.Replica;
+import dev.custody.cli.client.GroupVerifier.Result;
+import dev.custody.cli.client.MergedGroup;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "verify", description = "Compare all replicas in both regions at one snapshot, while servers keep writing.")
+@Command(
+        name = "verify",
+        description = "Compare all replicas in both regions at one snapshot, while servers keep writing.")
 final class GroupVerifyCommand extends ClusterCommand {
     @Mixin
     private SelectionOptions selectionOptions;
@@ -31,11 +32,13 @@ final class GroupVerifyCommand extends ClusterCommand {
     int runCommand(ClusterClient cluster) {
         List<Result> results = new ArrayList<>();
         Map<String, String> failures = new TreeMap<>();
-        for (MergedGroup group : cluster.selectGroups(selectionOptions.requireSelection()).groups()) {
+        for (MergedGroup group :
+                cluster.selectGroups(selectionOptions.requireSelection()).groups()) {
             try {
                 results.add(GroupVerifier.verifyGroup(cluster, group.name()));
             } catch (ApiException exception) {
-                if (exception.getCode() != ApiError.Code.REFUSED && exception.getCode() != ApiError.Code.UNKNOWN_GROUP) {
+                if (exception.getCode() != ApiError.Code.REFUSED
+                        && exception.getCode() != ApiError.Code.UNKNOWN_GROUP) {
                     throw exception;
                 }
                 failures.put(group.name(), String.valueOf(exception.getMessage()));
@@ -45,22 +48,33 @@ final class GroupVerifyCommand extends ClusterCommand {
                 new TreeMap<>(Map.of("groups", results, "uncompared_groups", failures)),
                 () -> Stream.concat(
                                 results.stream().map(GroupVerifyCommand::formatResult),
-                                failures.entrySet().stream().map(failure -> "%s: not compared: %s".formatted(failure.getKey(), failure.getValue())))
+                                failures.entrySet().stream()
+                                        .map(failure ->
+                                                "%s: not compared: %s".formatted(failure.getKey(), failure.getValue())))
                         .collect(Collectors.joining("\n")));
-        if (!failures.isEmpty() || results.stream().anyMatch(result -> !result.differingRanges().isEmpty())) {
+        if (!failures.isEmpty()
+                || results.stream().anyMatch(result -> !result.differingRanges().isEmpty())) {
             return ExitCode.ERROR;
         }
-        return results.stream().allMatch(result -> result.uncomparedReplicas().isEmpty()) ? ExitCode.DONE : ExitCode.INCOMPLETE;
+        return results.stream().allMatch(result -> result.uncomparedReplicas().isEmpty())
+                ? ExitCode.DONE
+                : ExitCode.INCOMPLETE;
     }
 
     private static String formatResult(Result result) {
         List<String> lines = new ArrayList<>(List.of(formatSummary(result)));
-        result.uncomparedReplicas().forEach(replica -> lines.add("  %s in %s was not compared: %s".formatted(replica.node(), replica.region(), replica.reason())));
+        result.uncomparedReplicas()
+                .forEach(replica -> lines.add("  %s in %s was not compared: %s"
+                        .formatted(replica.node(), replica.region(), replica.reason())));
         for (Range range : result.differingRanges()) {
             lines.add("  %s: %d bytes at offset %d".formatted(range.disk(), range.lengthBytes(), range.offsetBytes()));
-            range.versions().forEach(version -> lines.add("    %s on %s".formatted(
-                    Formats.formatEnum(version.content()),
-                    version.replicas().stream().map(replica -> replica.region() + "/" + replica.node()).collect(Collectors.joining(", ")))));
+            range.versions()
+                    .forEach(version -> lines.add("    %s on %s"
+                            .formatted(
+                                    Formats.formatEnum(version.content()),
+                                    version.replicas().stream()
+                                            .map(replica -> replica.region() + "/" + replica.node())
+                                            .collect(Collectors.joining(", ")))));
         }
         if (!result.differingRanges().isEmpty()) {
             lines.add(formatRemedy(result));
@@ -72,12 +86,13 @@ final class GroupVerifyCommand extends ClusterCommand {
         if (!result.differingRanges().isEmpty()) {
             return "%s: differs or is unreadable at snapshot %s".formatted(result.group(), result.snapshot());
         }
-        return "%s: %s at snapshot %s (%s of data) on %d replicas".formatted(
-                result.group(),
-                result.uncomparedReplicas().isEmpty() ? "identical" : "incomplete; no difference",
-                result.snapshot(),
-                formatBytes(result.equalDataBytes()),
-                result.replicas().size());
+        return "%s: %s at snapshot %s (%s of data) on %d replicas"
+                .formatted(
+                        result.group(),
+                        result.uncomparedReplicas().isEmpty() ? "identical" : "incomplete; no difference",
+                        result.snapshot(),
+                        formatBytes(result.equalDataBytes()),
+                        result.replicas().size());
     }
 
     /** A region's replicas must agree before it can be the source of a reseed, which also needs every block to be readable. */
@@ -88,7 +103,9 @@ final class GroupVerifyCommand extends ClusterCommand {
                 .toList();
         if (!inconsistentRegions.isEmpty()) {
             return inconsistentRegions.stream()
-                    .map(region -> "To replace the wrong replicas in %s: custody group rebuild %s --region %s --node NODE[,NODE]".formatted(region, result.group(), region))
+                    .map(region ->
+                            "To replace the wrong replicas in %s: custody group rebuild %s --region %s --node NODE[,NODE]"
+                                    .formatted(region, result.group(), region))
                     .collect(Collectors.joining("\n"));
         }
         List<String> damagedRegions = result.differingRanges().stream()
@@ -106,7 +123,8 @@ final class GroupVerifyCommand extends ClusterCommand {
     /** Lists the regions that have more than one version of the range. */
     private static Stream<String> listInconsistentRegions(Range range) {
         List<String> regions = range.versions().stream()
-                .flatMap(version -> version.replicas().stream().map(Replica::region).distinct())
+                .flatMap(version ->
+                        version.replicas().stream().map(Replica::region).distinct())
                 .toList();
         return regions.stream().filter(region -> Collections.frequency(regions, region) > 1);
     }

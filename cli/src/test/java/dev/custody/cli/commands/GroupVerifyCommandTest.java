@@ -1,25 +1,26 @@
 package dev.custody.cli.commands;
 
+import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.IOException;
-import java.util.UUID;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Function;
-import dev.custody.model.Protection;
-import dev.custody.model.DiskSpec;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.custody.api.model.RangeDigest;
+
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.PinnedSnapshot;
-import dev.custody.model.CustodyState;
-import dev.custody.cli.FakeNode;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import dev.custody.api.model.RangeDigest;
 import dev.custody.cli.ExitCode;
-import static dev.custody.cli.ApiSamples.createView;
-import org.junit.jupiter.api.io.TempDir;
+import dev.custody.cli.FakeNode;
+import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.Protection;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The group has one block, and two replicas in each region. */
 class GroupVerifyCommandTest {
@@ -34,8 +35,10 @@ class GroupVerifyCommandTest {
                 List.of(createView("a", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)),
                 List.of(createView("a", CustodyState.STANDBY, 1, Protection.UNKNOWN, null)));
         List<DiskSpec> disks = List.of(new DiskSpec("data", 4096));
-        cluster.north.setHandler("/v1/groups/a/pins", _ -> new PinnedSnapshot(new UUID(0, 1), disks, List.of("n1", "n2")));
-        cluster.south.setHandler("/v1/groups/a/pins", _ -> new PinnedSnapshot(new UUID(0, 1), disks, List.of("s1", "s2")));
+        cluster.north.setHandler(
+                "/v1/groups/a/pins", _ -> new PinnedSnapshot(new UUID(0, 1), disks, List.of("n1", "n2")));
+        cluster.south.setHandler(
+                "/v1/groups/a/pins", _ -> new PinnedSnapshot(new UUID(0, 1), disks, List.of("s1", "s2")));
     }
 
     @ParameterizedTest
@@ -46,7 +49,8 @@ class GroupVerifyCommandTest {
               , bb, --stand-down north,  true
               ,   , Overwrite or trim,   false
             """)
-    void suggestsReseedOnlyFromReadableCopy(String northDigest, String southDigest, String expectedAdvice, boolean suggestsReseed) {
+    void suggestsReseedOnlyFromReadableCopy(
+            String northDigest, String southDigest, String expectedAdvice, boolean suggestsReseed) {
         setDigests(node -> new RangeDigest(node.startsWith("n") ? northDigest : southDigest, 4096, 0));
 
         FakeCluster.Result result = cluster.runCommand("group verify a");
@@ -63,7 +67,12 @@ class GroupVerifyCommandTest {
         FakeCluster.Result result = cluster.runCommand("group verify a");
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
-        assertThat(result.stdout()).contains("data: 4096 bytes at offset 0", "data on north/n1, north/n2, south/s1", "zeroes on south/s2", "group rebuild a --region south");
+        assertThat(result.stdout())
+                .contains(
+                        "data: 4096 bytes at offset 0",
+                        "data on north/n1, north/n2, south/s1",
+                        "zeroes on south/s2",
+                        "group rebuild a --region south");
     }
 
     @Test
@@ -73,12 +82,16 @@ class GroupVerifyCommandTest {
         FakeCluster.Result result = cluster.runCommand("group verify a");
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
-        assertThat(result.stdout()).contains("n2 in north was not compared: not in sync").doesNotContain("identical");
+        assertThat(result.stdout())
+                .contains("n2 in north was not compared: not in sync")
+                .doesNotContain("identical");
     }
 
     private void setDigests(Function<String, Object> getResponse) {
         for (FakeNode region : List.of(cluster.north, cluster.south)) {
-            region.setHandler("/v1/groups/a/digest", request -> getResponse.apply(request.body().required("node").asText()));
+            region.setHandler(
+                    "/v1/groups/a/digest",
+                    request -> getResponse.apply(request.body().required("node").asText()));
         }
     }
 }

@@ -1,20 +1,17 @@
 package dev.custody.lab.disks;
 
-import java.io.IOException;
-import dev.custody.lab.harness.TestCluster;
-import java.util.List;
-import dev.custody.lab.local.LocalNode;
-import org.junit.jupiter.api.Test;
-import dev.custody.cli.ExitCode;
-import static dev.custody.lab.acceptance.Payloads.MIB;
-import static dev.custody.lab.acceptance.Payloads.createPayload;
 import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.lab.local.LocalCluster.NORTH;
-import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.ExitCode;
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.LocalNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Follows docs/operating/verifying.md. */
@@ -36,27 +33,39 @@ class DifferingReplicaIT {
         StoredByte block = StoredByte.awaitBlock(follower, "base", group.getBlock(LOST_ADDRESS * BLOCK_BYTES));
         block.replaceBlockWithHole();
         String allNodes = String.join(",", group.awaitInSyncReplicas().replicas());
-        assertThat(verifyGroup(ExitCode.ERROR).required("differing_ranges")).singleElement().satisfies(range -> {
-            assertThat(range.required("offset_bytes").asInt()).isEqualTo(LOST_ADDRESS * BLOCK_BYTES);
-            assertThat(range.required("length_bytes").asInt()).isEqualTo(BLOCK_BYTES);
-            assertThat(range.required("versions"))
-                    .filteredOn(version -> version.required("content").asText().equals("zeroes"))
-                    .flatExtracting(version -> version.findValuesAsText("node"))
-                    .containsExactly(follower.name());
-        });
+        assertThat(verifyGroup(ExitCode.ERROR).required("differing_ranges"))
+                .singleElement()
+                .satisfies(range -> {
+                    assertThat(range.required("offset_bytes").asInt()).isEqualTo(LOST_ADDRESS * BLOCK_BYTES);
+                    assertThat(range.required("length_bytes").asInt()).isEqualTo(BLOCK_BYTES);
+                    assertThat(range.required("versions"))
+                            .filteredOn(version ->
+                                    version.required("content").asText().equals("zeroes"))
+                            .flatExtracting(version -> version.findValuesAsText("node"))
+                            .containsExactly(follower.name());
+                });
 
-        cluster.runCustody("group", "rebuild", "orders", "--region", NORTH, "--node", allNodes, "--yes").assertExitCode(ExitCode.REFUSED);
-        cluster.runCustody("group", "rebuild", "orders", "--region", NORTH, "--node", follower.name(), "--yes").assertSuccess();
+        cluster.runCustody("group", "rebuild", "orders", "--region", NORTH, "--node", allNodes, "--yes")
+                .assertExitCode(ExitCode.REFUSED);
+        cluster.runCustody("group", "rebuild", "orders", "--region", NORTH, "--node", follower.name(), "--yes")
+                .assertSuccess();
         block.awaitFileDeletion();
         group.awaitInSyncReplicas();
         assertThat(verifyGroup(ExitCode.DONE).required("replicas")).hasSize(6);
 
         cluster.getLocalCluster().killNodes(List.of(follower.name()));
-        awaitCondition("the follower is out of sync").until(() -> !group.queryView().inSyncReplicas().contains(follower.name()));
-        assertThat(verifyGroup(ExitCode.INCOMPLETE).required("uncompared_replicas").findValuesAsText("node")).containsExactly(follower.name());
+        awaitCondition("the follower is out of sync")
+                .until(() -> !group.queryView().inSyncReplicas().contains(follower.name()));
+        assertThat(verifyGroup(ExitCode.INCOMPLETE)
+                        .required("uncompared_replicas")
+                        .findValuesAsText("node"))
+                .containsExactly(follower.name());
     }
 
     private JsonNode verifyGroup(int expectedExitCode) throws IOException {
-        return cluster.runCustody("group", "verify", "orders", "--json").assertExitCode(expectedExitCode).parseJson().requiredAt("/groups/0");
+        return cluster.runCustody("group", "verify", "orders", "--json")
+                .assertExitCode(expectedExitCode)
+                .parseJson()
+                .requiredAt("/groups/0");
     }
 }

@@ -1,7 +1,7 @@
 package dev.custody.api.model;
 
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code POST /v1/groups/{name}/digest}: a byte range of a disk in a pinned snapshot. {@code offset} is a
@@ -9,4 +9,9 @@ import java.util.UUID;
  *
  * @param node the node whose replica is read; null for the primary
  */
-public record DigestRequest(UUID snapshot, String disk, long offset, long endOffset, @Nullable String node) {}
+public record DigestRequest(
+        UUID snapshot,
+        String disk,
+        long offset,
+        long endOffset,
+        @Nullable String node) {}

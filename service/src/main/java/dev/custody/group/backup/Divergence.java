@@ -1,7 +1,5 @@
 package dev.custody.group.backup;
 
-import java.util.function.LongSupplier;
-import java.util.function.BooleanSupplier;
 import dev.custody.group.primary.ChangeCounter;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.DiskError;
@@ -18,7 +16,9 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,12 @@ public final class Divergence {
 
     private static final long NOT_SCHEDULED = Long.MIN_VALUE;
 
-    private enum ComparisonEnd {FINISHED, OUTDATED, REPAIR_PENDING, CORRUPT}
+    private enum ComparisonEnd {
+        FINISHED,
+        OUTDATED,
+        REPAIR_PENDING,
+        CORRUPT
+    }
 
     private record LayerPair(long forkLayerId, long headLayerId) {}
 
@@ -170,10 +175,14 @@ public final class Divergence {
                     () -> fork.equals(state.findLikelyFork()),
                     end -> {
                         switch (end) {
-                            case FINISHED -> respond.accept(new GroupReply.Diff(null, fork.snapshot().id(), comparison.listResults(), null));
+                            case FINISHED ->
+                                respond.accept(new GroupReply.Diff(
+                                        null, fork.snapshot().id(), comparison.listResults(), null));
                             case OUTDATED -> diffWithFork(respond);
-                            case REPAIR_PENDING -> respond.accept(new GroupReply.Diff(DiskError.REPAIR_PENDING, null, List.of(), null));
-                            case CORRUPT -> respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of(), null));
+                            case REPAIR_PENDING ->
+                                respond.accept(new GroupReply.Diff(DiskError.REPAIR_PENDING, null, List.of(), null));
+                            case CORRUPT ->
+                                respond.accept(new GroupReply.Diff(DiskError.CORRUPT_DATA, null, List.of(), null));
                         }
                     });
         });
@@ -209,7 +218,8 @@ public final class Divergence {
                     switch (end) {
                         case FINISHED -> logResult.run();
                         case OUTDATED -> isComparingBackup = false;
-                        case REPAIR_PENDING, CORRUPT -> context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
+                        case REPAIR_PENDING, CORRUPT ->
+                            context.getLoop().schedule(RETRY_DELAY, () -> isComparingBackup = false);
                     }
                 });
     }
@@ -222,13 +232,20 @@ public final class Divergence {
     }
 
     /** {@code isCurrent} tells whether the compared layers are still the right ones, before and after each step's reads. */
-    private void runComparison(LayerComparison comparison, LongSupplier layerId, BooleanSupplier isCurrent, Consumer<ComparisonEnd> onEnd) {
+    private void runComparison(
+            LayerComparison comparison,
+            LongSupplier layerId,
+            BooleanSupplier isCurrent,
+            Consumer<ComparisonEnd> onEnd) {
         context.startScan(onRead -> {
             Consumer<@Nullable CorruptDataException> finishStep = damage -> onRead.accept(() -> {
                 if (!isCurrent.getAsBoolean()) {
                     onEnd.accept(ComparisonEnd.OUTDATED);
                 } else if (damage != null) {
-                    onEnd.accept(context.reportCorruption(damage) == DiskError.REPAIR_PENDING ? ComparisonEnd.REPAIR_PENDING : ComparisonEnd.CORRUPT);
+                    onEnd.accept(
+                            context.reportCorruption(damage) == DiskError.REPAIR_PENDING
+                                    ? ComparisonEnd.REPAIR_PENDING
+                                    : ComparisonEnd.CORRUPT);
                 } else if (comparison.isFinished()) {
                     onEnd.accept(ComparisonEnd.FINISHED);
                 } else {
@@ -237,7 +254,8 @@ public final class Divergence {
                 return false;
             });
             if (isCurrent.getAsBoolean()) {
-                comparison.compareNextRanges(layerId.getAsLong(), () -> finishStep.accept(null), damage -> finishStep.accept(damage));
+                comparison.compareNextRanges(
+                        layerId.getAsLong(), () -> finishStep.accept(null), damage -> finishStep.accept(damage));
             } else {
                 finishStep.accept(null);
             }

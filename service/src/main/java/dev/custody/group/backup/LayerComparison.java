@@ -1,8 +1,5 @@
 package dev.custody.group.backup;
 
-import dev.custody.storage.BlockingQueries;
-import java.util.function.Consumer;
-import dev.custody.storage.CorruptDataException;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.group.rpc.GroupReply.DiskDiff;
@@ -10,6 +7,8 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.storage.BlockingQueries;
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.BlockSlice;
 import dev.custody.storage.Layers.ExtentSlice;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +67,10 @@ final class LayerComparison {
             onCompared.run();
             return;
         }
-        var query = new Layers.Query(forkLayerId, layerId, address, diskEndAddresses[results.size()], STEP_BLOCK_COUNT, STEP_EXTENT_COUNT);
-        layers.runQueriesInBackground(query, queries -> compareRanges(queries, layerId, query.endAddress()), onCompared, onDamage);
+        var query = new Layers.Query(
+                forkLayerId, layerId, address, diskEndAddresses[results.size()], STEP_BLOCK_COUNT, STEP_EXTENT_COUNT);
+        layers.runQueriesInBackground(
+                query, queries -> compareRanges(queries, layerId, query.endAddress()), onCompared, onDamage);
     }
 
     /** The counts cover the blocks below {@link #address} at each query, so it can continue after one has thrown. */
@@ -85,7 +87,7 @@ final class LayerComparison {
                 continue;
             }
             if (extent.zero() && extent.endAddress() <= forkHoleEndAddress) {
- address = extent.endAddress();
+                address = extent.endAddress();
                 divergedBlockCount += extent.countBlocks();
                 continue;
             }
@@ -97,7 +99,7 @@ final class LayerComparison {
             if (address < extent.endAddress()
                     || ((++readCount == STEP_READ_COUNT || readBlockCount >= STEP_BLOCK_COUNT)
                             && address < diskEndAddress)) {
-return;
+                return;
             }
         }
         address = changes.endAddress();

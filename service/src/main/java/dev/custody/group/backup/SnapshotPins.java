@@ -1,30 +1,15 @@
 package dev.custody.group.backup;
 
-import dev.custody.mirror.SnapshotChain;
-import static dev.custody.model.Blocks.BLOCK_BYTES;
-
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.StateLimits;
-import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
-import dev.custody.group.rpc.GroupReply.Digest;
 import dev.custody.group.rpc.GroupReply.Pinned;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
-import dev.custody.model.BlockBatch;
-import dev.custody.model.Blocks;
-import dev.custody.model.Digests;
-import dev.custody.model.DiskSpec;
-import dev.custody.model.Extent;
-import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.Layers;
-import dev.custody.storage.Layers.BlockSlice;
-import dev.custody.storage.LostBlockException;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +42,9 @@ public final class SnapshotPins {
         } else {
             UUID snapshotId = retained.snapshot().id();
             lastUseMillis.put(snapshotId, context.getLoop().getMonotonicMillis());
-if (pinned == null) { context.propose(new GroupCommand.PinSnapshot(snapshotId)); }
+            if (pinned == null) {
+                context.propose(new GroupCommand.PinSnapshot(snapshotId));
+            }
             reply = new Pinned(snapshotId, layout.spec().listDisks(), false);
         }
         context.publish(() -> respond.accept(reply));

@@ -1,11 +1,12 @@
 package dev.custody.group.command;
 
 import dev.custody.group.primary.PrimaryContext;
-import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import java.util.List;
 import java.util.function.Consumer;
+
 /**
  * An operator's order to replace replicas that differ from the others. One log entry marks all of them as damaged, so none
  * becomes the source of another's copy.
@@ -13,7 +14,8 @@ import java.util.function.Consumer;
 public final class ReplicaRebuild {
     private ReplicaRebuild() {}
 
-    public static void rebuildReplicas(PrimaryContext context, GroupRequest.RebuildReplicas request, Consumer<GroupReply> respond) {
+    public static void rebuildReplicas(
+            PrimaryContext context, GroupRequest.RebuildReplicas request, Consumer<GroupReply> respond) {
         List<String> sourceNodes = context.getLog().listIntactNodes().stream()
                 .filter(name -> !request.nodeNames().contains(name))
                 .sorted()

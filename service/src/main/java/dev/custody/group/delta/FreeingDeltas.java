@@ -1,16 +1,13 @@
 package dev.custody.group.delta;
 
-import dev.custody.group.primary.ScanQueue;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ScanQueue;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.Extent;
-import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,6 +15,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Recognizes the deltas whose zero extents free more of a full standby than their data takes. The standby stages them in a
@@ -90,7 +89,11 @@ final class FreeingDeltas {
                 onRead.accept(() -> endScan(false));
             } else if (!zeroExtents.isEmpty() && freedBytes <= maxAddedBytes) {
                 Extent zeroExtent = zeroExtents.removeFirst();
-                listExtents(new Changes(Layers.EMPTY, changes.baseLayerId()), zeroExtent, slice -> countFreedBytes(zeroExtent, slice), onRead);
+                listExtents(
+                        new Changes(Layers.EMPTY, changes.baseLayerId()),
+                        zeroExtent,
+                        slice -> countFreedBytes(zeroExtent, slice),
+                        onRead);
             } else if (address < END_ADDRESS) {
                 listExtents(changes, new Extent(address, END_ADDRESS, false), this::countAddedBytes, onRead);
             } else {
@@ -98,15 +101,26 @@ final class FreeingDeltas {
             }
         }
 
-        private void listExtents(Changes layers, Extent range, Consumer<Layers.ExtentSlice> countSlice, Consumer<BooleanSupplier> onRead) {
-            context.getLayers().listChangesInBackground(
-                    new Layers.Query(layers.baseLayerId(), layers.layerId(), range.startAddress(), range.endAddress(), 0, EXTENTS_PER_STEP),
-                    slice -> {
-                        countSlice.accept(slice);
-                        onRead.accept(() -> true);
-                    },
-                    // The store reports the damage to its listener, which starts the repair.
-                    _ -> onRead.accept(() -> endScan(false)));
+        private void listExtents(
+                Changes layers,
+                Extent range,
+                Consumer<Layers.ExtentSlice> countSlice,
+                Consumer<BooleanSupplier> onRead) {
+            context.getLayers()
+                    .listChangesInBackground(
+                            new Layers.Query(
+                                    layers.baseLayerId(),
+                                    layers.layerId(),
+                                    range.startAddress(),
+                                    range.endAddress(),
+                                    0,
+                                    EXTENTS_PER_STEP),
+                            slice -> {
+                                countSlice.accept(slice);
+                                onRead.accept(() -> true);
+                            },
+                            // The store reports the damage to its listener, which starts the repair.
+                            _ -> onRead.accept(() -> endScan(false)));
         }
 
         private void countAddedBytes(Layers.ExtentSlice slice) {

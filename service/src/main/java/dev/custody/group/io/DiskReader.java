@@ -23,9 +23,7 @@ import dev.custody.model.Extent;
 import dev.custody.model.Names;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
-import dev.custody.storage.Layers.BlockSlice;
 import dev.custody.storage.Layers.ExtentSlice;
-import dev.custody.storage.LostBlockException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -54,7 +52,6 @@ public final class DiskReader {
         }
         return offset < 0 || length < 0 || length > attachment.sizeBytes() - offset ? DiskError.OUT_OF_RANGE : null;
     }
-
 
     public Attached attach(GroupRequest.Attach request) {
         GroupState state = context.getCommitted();

@@ -282,5 +282,4 @@ public final class DiskWriter {
                 && request.offset() + request.length()
                         == layout.getDiskBytes(request.attachment().diskNumber());
     }
-
 }

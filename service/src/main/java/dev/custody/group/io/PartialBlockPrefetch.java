@@ -1,22 +1,22 @@
 package dev.custody.group.io;
 
-import static java.util.Objects.requireNonNull;
-import dev.custody.model.BlockBatch;
-import java.util.List;
-import java.util.HashMap;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.Map;
-import dev.custody.storage.CorruptDataException;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.Collection;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.flow.WaitReason;
+import dev.custody.storage.CorruptDataException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks that one unaligned write changes in part, without blocking the event loop. */
@@ -44,7 +44,8 @@ final class PartialBlockPrefetch {
             return null;
         }
         var prefetch = new PartialBlockPrefetch(context, request);
-        if (DiskReader.checkAccess(context.getCommitted(), request.attachment(), request.offset(), request.length()) == null) {
+        if (DiskReader.checkAccess(context.getCommitted(), request.attachment(), request.offset(), request.length())
+                == null) {
             prefetch.addresses.forEach(address -> prefetch.readBlock(address, _ -> {}, _ -> {}));
         }
         return prefetch;

@@ -1,13 +1,12 @@
 package dev.custody.group.primary;
 
-import java.util.function.BooleanSupplier;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.model.Blocks;
-import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -69,18 +68,21 @@ public final class ChangeCounter {
                 return;
             }
             long headLayerId = context.getCommitted().getChain().getHeadLayerId();
-            context.getLayers().listChangesInBackground(
-                    new Layers.Query(scannedBaseLayerId, headLayerId, address, Blocks.END_ADDRESS, 0, EXTENTS_PER_STEP),
-                    slice -> onRead.accept(() -> addSlice(slice)),
-                    // The store reports the damage to its listener, which starts the repair.
-                    _ -> onRead.accept(() -> endScan(null)));
+            context.getLayers()
+                    .listChangesInBackground(
+                            new Layers.Query(
+                                    scannedBaseLayerId, headLayerId, address, Blocks.END_ADDRESS, 0, EXTENTS_PER_STEP),
+                            slice -> onRead.accept(() -> addSlice(slice)),
+                            // The store reports the damage to its listener, which starts the repair.
+                            _ -> onRead.accept(() -> endScan(null)));
         }
 
         private boolean addSlice(Layers.ExtentSlice slice) {
             if (scannedBaseLayerId != baseLayerId.getAsLong()) {
                 return endScan(null);
             }
-            size = size.addExtents(slice.extents(), context.getCommitted().getChain().getLayout());
+            size = size.addExtents(
+                    slice.extents(), context.getCommitted().getChain().getLayout());
             address = slice.endAddress();
             long nowMillis = context.getLoop().getMonotonicMillis();
             return address < Blocks.END_ADDRESS

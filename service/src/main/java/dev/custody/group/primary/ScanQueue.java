@@ -1,6 +1,5 @@
 package dev.custody.group.primary;
 
-import java.util.function.Consumer;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.DutyCycle;
 import dev.custody.storage.ShardStore;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Runs the bounded steps of a shard's long scans one at a time, in order of arrival. A step adds its successor. */
 public final class ScanQueue {

@@ -1,12 +1,12 @@
 package dev.custody.group.rpc;
 
-import java.util.List;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.PlannedCustody;
 import dev.custody.model.Wire;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -55,11 +55,15 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(1) UUID snapshotId,
             @Wire(2) String diskName,
             @Wire(3) long offset,
-            @Wire(4) long endOffset, @Wire(5) @Nullable String replicaNode) implements GroupRequest<GroupReply.Digest> {}
+            @Wire(4) long endOffset,
+            @Wire(5) @Nullable String replicaNode)
+            implements GroupRequest<GroupReply.Digest> {}
 
     /** Replaces the replicas on {@code nodeNames} with copies of another. A resent request may repeat the copies. */
     @Wire(161)
-    record RebuildReplicas(@Wire(1) List<String> nodeNames, @Wire(2) boolean dryRun) implements GroupRequest<GroupReply.RebuildSources> {}
+    record RebuildReplicas(
+            @Wire(1) List<String> nodeNames, @Wire(2) boolean dryRun)
+            implements GroupRequest<GroupReply.RebuildSources> {}
 
     /**
      * Makes a new group active in this region, or changes the spec of an active one.

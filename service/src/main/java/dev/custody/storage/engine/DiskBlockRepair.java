@@ -85,8 +85,7 @@ final class DiskBlockRepair implements BlockRepair {
                     remainingBlocks.remove(location.address());
                 }
             }
-            // A repair that a crash undoes is repeated, so nothing waits for this.
-            group.submitRead(() -> syncFiles(changedFileNames), _ -> {}, _ -> {});
+            context.volume().syncFiles(changedFileNames);
         } catch (CorruptDataException damage) {
             group.reportDamage(damage);
             return false;
@@ -113,11 +112,6 @@ final class DiskBlockRepair implements BlockRepair {
                         .clear();
             }
         }
-    }
-
-    private Set<String> syncFiles(Set<String> fileNames) {
-        context.volume().syncFiles(fileNames);
-        return fileNames;
     }
 
     private boolean isRequestCurrent() {

@@ -1,15 +1,12 @@
 package dev.custody.storage.engine;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 import static java.util.Objects.requireNonNull;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Map;
-import dev.custody.storage.BlockingQueries;
-import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.storage.BlockingQueries;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
@@ -26,7 +23,10 @@ import dev.custody.storage.layer.Memtable;
 import dev.custody.storage.layer.MergeScan;
 import dev.custody.storage.log.EntryLocation;
 import dev.custody.storage.log.RecordHeader;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -114,7 +114,8 @@ final class DiskLayers implements Layers {
     public BlockSlice readChanges(
             long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
         MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
-        return group.readStoredData(() -> checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId, isLost));
+        return group.readStoredData(
+                () -> checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId, isLost));
     }
 
     @Override
@@ -150,7 +151,8 @@ final class DiskLayers implements Layers {
     }
 
     @Override
-    public void runQueriesInBackground(Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage) {
+    public void runQueriesInBackground(
+            Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage) {
         var queries = new CapturedQueries(query);
         Supplier<Runnable> read = () -> {
             work.accept(queries);
@@ -344,19 +346,33 @@ final class DiskLayers implements Layers {
 
         CapturedQueries(Query query) {
             changes = captureSources(query);
-            contentByLayerId.put(query.layerId(), captureSources(new Query(EMPTY, query.layerId(), query.startAddress(), changes.endAddress(), query.maxBlockCount(), query.maxExtentCount())));
+            contentByLayerId.put(
+                    query.layerId(),
+                    captureSources(new Query(
+                            EMPTY,
+                            query.layerId(),
+                            query.startAddress(),
+                            changes.endAddress(),
+                            query.maxBlockCount(),
+                            query.maxExtentCount())));
             if (query.baseLayerId() != EMPTY) {
-                contentByLayerId.computeIfAbsent(query.baseLayerId(), layerId -> captureSources(new Query(EMPTY, layerId, 0, END_ADDRESS, Integer.MAX_VALUE, Integer.MAX_VALUE)));
+                contentByLayerId.computeIfAbsent(
+                        query.baseLayerId(),
+                        layerId -> captureSources(
+                                new Query(EMPTY, layerId, 0, END_ADDRESS, Integer.MAX_VALUE, Integer.MAX_VALUE)));
             }
         }
 
         @Override
-        public ExtentSlice listChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount) {
-            return listSlice(getSources(baseLayerId, layerId).openScan(context, startAddress, endAddress), maxExtentCount);
+        public ExtentSlice listChanges(
+                long baseLayerId, long layerId, long startAddress, long endAddress, int maxExtentCount) {
+            return listSlice(
+                    getSources(baseLayerId, layerId).openScan(context, startAddress, endAddress), maxExtentCount);
         }
 
         @Override
-        public BlockSlice readChanges(long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
+        public BlockSlice readChanges(
+                long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
             MergeScan scan = getSources(baseLayerId, layerId).openScan(context, startAddress, endAddress);
             return checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId, lostBlocks::contains);
         }

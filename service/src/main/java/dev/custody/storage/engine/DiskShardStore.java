@@ -10,7 +10,6 @@ import dev.custody.storage.StorageOptions;
 import dev.custody.storage.compaction.Maintenance;
 import dev.custody.storage.compaction.ShardLoad;
 import dev.custody.storage.file.FileKind;
-import dev.custody.storage.file.SpaceMonitor;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.file.Volume;
 import dev.custody.storage.log.EntryCache;
@@ -260,6 +259,7 @@ public final class DiskShardStore implements ShardStore {
     }
 
     private void startBackgroundWork(Manifest manifest, ScrubPosition scrubPosition) {
+        context.space().startPolling();
         maintenance.start(manifest.firstSegmentNumber());
         services.checkpointer().start();
         new Scrubber(context, groups.values()).schedulePass(scrubPosition);

@@ -1,8 +1,8 @@
 package dev.custody.storage.file;
 
-import dev.custody.storage.StorageOptions;
-import dev.custody.runtime.EventLoop;
 import dev.custody.model.Shards;
+import dev.custody.runtime.EventLoop;
+import dev.custody.storage.StorageOptions;
 
 /** Divides a volume's free space between new block data and the checkpoints that must follow it. Its answers come from the last measurement, and start the next one in the background, because {@code statvfs} can wait for the disk. */
 public final class SpaceMonitor {
@@ -31,6 +31,11 @@ public final class SpaceMonitor {
         this.volume = volume;
         this.options = options;
         recordMeasurement(measureSpace());
+    }
+
+    /** Keeps the answers recent on a shard that is rarely asked. */
+    public void startPolling() {
+        loop.scheduleRepeatedly(EventLoop.IDLE_TICK_INTERVAL, this::measureIfDue);
     }
 
     public long getReservedBytes() {

@@ -30,7 +30,8 @@ public record StorageContext(
                 loop,
                 volume,
                 options,
-new SpaceMonitor(loop, volume, options), reads,
+                new SpaceMonitor(loop, volume, options),
+                reads,
                 new FileRegistry(volume, reads, new GarbageFiles(loop, volume)),
                 new IndexCache(options.computeIndexCacheBytes()),
                 true,
@@ -39,17 +40,28 @@ new SpaceMonitor(loop, volume, options), reads,
     }
 
     public StorageContext withoutBlocking() {
-        return new StorageContext(loop, volume, options, space, reads, files, indexCache, false, usesPageCache, skipsDamage);
+        return new StorageContext(
+                loop, volume, options, space, reads, files, indexCache, false, usesPageCache, skipsDamage);
     }
 
     /** Returns a context that bypasses the page cache, and has a small, empty cache of indexes of its own. */
     public StorageContext withoutCaches() {
         return new StorageContext(
-                loop, volume, options, space, reads, files, new IndexCache(UNCACHED_INDEX_BYTES), true, false, skipsDamage);
+                loop,
+                volume,
+                options,
+                space,
+                reads,
+                files,
+                new IndexCache(UNCACHED_INDEX_BYTES),
+                true,
+                false,
+                skipsDamage);
     }
 
     public StorageContext withSkippedDamage() {
-        return new StorageContext(loop, volume, options, space, reads, files, indexCache, mayBlock, usesPageCache, true);
+        return new StorageContext(
+                loop, volume, options, space, reads, files, indexCache, mayBlock, usesPageCache, true);
     }
 
     public void checkMayBlock() {

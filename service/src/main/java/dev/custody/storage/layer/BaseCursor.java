@@ -58,7 +58,7 @@ final class BaseCursor implements BlockSource.Cursor {
             return new Mapping.Data(address, mappingEnd, dataFileName, position, checksums, 0, secondChecksums);
         }
         if (mappingEnd == entriesEndAddress) {
- context.checkMayBlock();
+            context.checkMayBlock();
             if (mappingEnd < endAddress && kind == EntryKind.HOLE) {
                 mappingEnd = findHoleEnd(checksumFileName, partitionIndex, mappingEnd);
             }

@@ -1,11 +1,11 @@
 package dev.custody.group.delta;
 
-import dev.custody.storage.BlockingQueries;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.runtime.EventLoop;
+import dev.custody.storage.BlockingQueries;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
@@ -161,7 +161,8 @@ final class ChangedBlocks implements Layers {
     }
 
     @Override
-    public void runQueriesInBackground(Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage) {
+    public void runQueriesInBackground(
+            Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage) {
         throw new UnsupportedOperationException();
     }
 }

@@ -84,7 +84,7 @@ class BulkFilesTest {
         commitChunk(0);
         fixture.finishBackgroundWork();
         List<BlockBatch> results = new ArrayList<>();
-        fixture.getLoop().setMaxBackgroundDelay(Duration.ofMinutes(10));
+        fixture.getLoop().setFixedBackgroundDelay(Duration.ofMinutes(10));
         fixture.getLayers()
                 .readChangesInBackground(
                         new Layers.Query(ROOT, STAGING, 0, CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT, CHUNK_BLOCK_COUNT),

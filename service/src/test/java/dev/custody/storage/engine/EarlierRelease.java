@@ -1,6 +1,5 @@
 package dev.custody.storage.engine;
 
-import dev.custody.storage.file.Volume;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.simulation.InMemoryVolume;
@@ -16,17 +15,17 @@ public final class EarlierRelease {
     private EarlierRelease() {}
 
     /** Removes what release 0.2.0 did not record. The base must have no hole. */
-    public static void convertBase(Volume volume) {
+    public static void convertBase(InMemoryVolume volume) {
         removeBaseRecords(volume, false);
     }
 
     /** Turns a block into a hole, on a replica that counts as having passed its hole check. */
-    public static void eraseBlockUndetectably(Volume volume, long address) {
+    public static void eraseBlockUndetectably(InMemoryVolume volume, long address) {
         removeBaseRecords(volume, true);
         punchBase(volume, address);
     }
 
-    private static void removeBaseRecords(Volume volume, boolean holesVerified) {
+    private static void removeBaseRecords(InMemoryVolume volume, boolean holesVerified) {
         truncateBase(volume, volume.getFileSize(findFile(volume, FileKind.BASE_DATA)) / BLOCK_BYTES);
         Manifest manifest = Manifest.readOrCreate(volume, new Random(1));
         GroupImage image = GroupImage.decode(manifest.groupImages().getFirst());
@@ -43,23 +42,23 @@ public final class EarlierRelease {
         new Manifest(manifest.salt(), manifest.firstSegmentNumber(), List.of(releasedImage)).writeDurably(volume);
     }
 
-    public static void truncateBase(Volume volume, long blockCount) {
+    public static void truncateBase(InMemoryVolume volume, long blockCount) {
         volume.truncateFile(findFile(volume, FileKind.BASE_DATA), blockCount * BLOCK_BYTES);
         volume.truncateFile(findFile(volume, FileKind.BASE_CHECKSUMS), blockCount * ENTRY_BYTES);
     }
 
     /** Makes both files of the base lose one block. */
-    public static void punchBase(Volume volume, long address) {
+    public static void punchBase(InMemoryVolume volume, long address) {
         volume.punchHole(findFile(volume, FileKind.BASE_DATA), address * BLOCK_BYTES, BLOCK_BYTES);
         volume.punchHole(findFile(volume, FileKind.BASE_CHECKSUMS), address * ENTRY_BYTES, ENTRY_BYTES);
     }
 
     /** Makes the checksum file list a block that was never written. */
-    public static void corruptHoleEntry(Volume volume, long address) {
+    public static void corruptHoleEntry(InMemoryVolume volume, long address) {
         volume.flipBit(findFile(volume, FileKind.BASE_CHECKSUMS), address * ENTRY_BYTES);
     }
 
-    private static String findFile(Volume volume, FileKind kind) {
+    private static String findFile(InMemoryVolume volume, FileKind kind) {
         return volume.listFiles().stream().filter(kind::matchesName).findFirst().orElseThrow();
     }
 }

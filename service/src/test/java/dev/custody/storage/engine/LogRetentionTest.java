@@ -100,8 +100,8 @@ class LogRetentionTest {
         fixture.finishBackgroundWork();
 
         volume.setCapacityBytes(volume.getAllocatedBytes());
-        fixture.scheduler.runFor(Duration.ofMillis(100));
-        assertThat(fixture.getStore().getAvailableBytes()).isZero();
+        fixture.scheduler.runUntil(
+                "no space is available", () -> fixture.getStore().getAvailableBytes() == 0, Duration.ofMillis(100));
         assertThat(fixture.getLog().getFirstIndex()).isEqualTo(1);
         fixture.finishBackgroundWork();
 

@@ -1,8 +1,8 @@
 package dev.custody.storage.engine;
 
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
 import dev.custody.storage.file.Xfs;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class XfsConcurrentStoreTest {

@@ -81,8 +81,13 @@ class FileVolumeTest {
         volume.syncFiles(List.of(name));
         volume.releaseFiles(List.of(name));
 
-        Process stat = new ProcessBuilder("stat", "--format=%b", directory.resolve("node", "shard", name).toString()).start();
-        long allocatedBytes = 512 * Long.parseLong(stat.inputReader(StandardCharsets.UTF_8).readLine());
+        Process stat = new ProcessBuilder(
+                        "stat",
+                        "--format=%b",
+                        directory.resolve("node", "shard", name).toString())
+                .start();
+        long allocatedBytes =
+                512 * Long.parseLong(stat.inputReader(StandardCharsets.UTF_8).readLine());
         assertThat(allocatedBytes).isLessThan(blockCount * 11L / 10 * BLOCK_BYTES);
     }
 

@@ -1,11 +1,12 @@
 package dev.custody.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -39,7 +40,8 @@ public final class Xfs implements BeforeAllCallback, AfterAllCallback {
     @Override
     public void afterAll(ExtensionContext context) throws Exception {
         if (isMounted) {
-            assertThat(Tmpfs.runProgram("umount", "--lazy", mountPoint.toString())).isZero();
+            assertThat(Tmpfs.runProgram("umount", "--lazy", mountPoint.toString()))
+                    .isZero();
         }
         Files.delete(mountPoint);
     }

@@ -1,7 +1,7 @@
 package dev.custody.storage.file;
 
-import org.junit.jupiter.api.BeforeEach;
 import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs the same tests on XFS, which allocates, seeks and punches differently from ext4 and tmpfs. */
