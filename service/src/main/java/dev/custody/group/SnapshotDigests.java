@@ -106,9 +106,9 @@ final class SnapshotDigests {
 
         /** Returns false if it has answered the call instead. */
         private boolean startRead(Runnable endStep) {
-            if (!(replicas.findStateMachine(groupId) instanceof GroupReplica replica)
-                    || !replica.equals(scannedReplica)
-                    || !(replica.getState().findPinnedSnapshot(request.snapshotId()) instanceof Retained pinned)) {
+            GroupReplica replica = (GroupReplica) replicas.findStateMachine(groupId);
+            Retained pinned = replica == null ? null : replica.getState().findPinnedSnapshot(request.snapshotId());
+            if (replica == null || pinned == null || !replica.equals(scannedReplica)) {
                 requestRetry();
                 return false;
             }

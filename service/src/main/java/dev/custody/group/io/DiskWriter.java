@@ -224,7 +224,8 @@ public final class DiskWriter {
         return writer.isStale(request.attachment(), writer.gatewayId()) ? DiskError.STALE_ATTACHMENT : null;
     }
 
-    private @Nullable DiskError proposeWrite(GroupRequest.Write request, QueuedWrite queued, @Nullable PartialBlockPrefetch prefetch) {
+    private @Nullable DiskError proposeWrite(
+            GroupRequest.Write request, QueuedWrite queued, @Nullable PartialBlockPrefetch prefetch) {
         if (request.data() != null) {
             if (!context.getLog().requestSpace(request.length())) {
                 return DiskError.NO_SPACE;

@@ -9,7 +9,6 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

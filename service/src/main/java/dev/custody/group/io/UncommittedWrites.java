@@ -1,6 +1,5 @@
 package dev.custody.group.io;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.PrimaryContext;
@@ -9,6 +8,7 @@ import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.ShardStore;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,9 @@ public final class UncommittedWrites {
 
     /** Lists each write's blocks, oldest first. */
     List<BlockBatch> listBlocks() {
-        return writes.stream().map(write -> requireNonNull(write.blocks, "a write was evicted")).toList();
+        return writes.stream()
+                .map(write -> requireNonNull(write.blocks, "a write was evicted"))
+                .toList();
     }
 
     private void evictBlocks(LoggedWrite write) {

@@ -1,6 +1,5 @@
 package dev.custody.group.rpc;
 
-import java.util.Objects;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.Catalog;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;

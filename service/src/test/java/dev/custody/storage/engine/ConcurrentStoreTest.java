@@ -29,6 +29,10 @@ class ConcurrentStoreTest {
 
     @Test
     void readsMatchReferenceDuringBackgroundWork(@TempDir Path directory) {
+        runWorkload(directory);
+    }
+
+    void runWorkload(Path directory) {
         try (FileVolume volume = new FileVolume(directory);
                 ShardLoops loops = new ShardLoops(appliedIndex::completeExceptionally)) {
             EventLoop loop = loops.getLoop(0);

@@ -11,6 +11,6 @@ class XfsConcurrentStoreTest {
 
     @Test
     void readsMatchReferenceDuringBackgroundWork() throws IOException {
-        new ConcurrentStoreTest().readsMatchReferenceDuringBackgroundWork(XFS.createDirectory());
+        new ConcurrentStoreTest().runWorkload(XFS.createDirectory());
     }
 }
