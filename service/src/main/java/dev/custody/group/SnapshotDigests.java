@@ -95,7 +95,7 @@ final class SnapshotDigests {
         }
 
         void requestRetry() {
-            finishCall(new GroupMessage.RetryLater(key.callId()));
+            finishCall(new GroupMessage.RetryLater(groupId, key.callId()));
         }
 
         private void runStep(Runnable endStep) {
