@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.model.Reprotection;
@@ -79,6 +80,28 @@ public record JobWaiter(
             }
         }
         return jobs;
+    }
+
+    /**
+     * Release 0.1.0 recorded no wait for protection, so its jobs are done at the seal. This waits for their transfers,
+     * and throws {@link IncompleteException} at the deadline.
+     */
+    public void awaitTransfers(JobView mergedJob) {
+        OutageRetrier retrier = new OutageRetrier(deadline, warningListener);
+        for (String regionName : mergedJob.listRegionNames()) {
+            while (hasRunningTransfer(
+                    retrier.retryRequest(() -> cluster.getRegion(regionName).getJobProgress(mergedJob.requestId())))) {
+                if (deadline.hasExpired()) {
+                    throw new IncompleteException(
+                            "timeout before the transfers to %s were complete".formatted(regionName));
+                }
+                deadline.sleepFor(Duration.ofMillis(MAX_POLL_INTERVAL_MILLIS));
+            }
+        }
+    }
+
+    private static boolean hasRunningTransfer(JobProgress progress) {
+        return progress.completedGroupCount() + progress.unavailableGroupCount() < progress.groupCount();
     }
 
     /** Returns why a region that a job cannot reach did not answer this client either, or null. */

@@ -43,6 +43,10 @@ final class ProtectionWait implements JobCommand.FollowUp {
         });
         JobView endedJob = JobView.mergeJobs(waiter.awaitProtection(waiter.readParts(job)));
         latestJob = endedJob;
+        boolean hasUnawaitedGroup = !job.unprotectedGroups().keySet().containsAll(new JobReport(job).listDoneNames());
+        if (hasUnawaitedGroup && endedJob.state() != JobState.RUNNING) {
+            waiter.awaitTransfers(job);
+        }
         output.printProgress("%s after %s"
                 .formatted(
                         new JobReport(endedJob).formatProtection(),
