@@ -106,3 +106,16 @@ testPage('creates a backup on a group’s page', 'backups', async (page) => {
     .waitFor();
   await saveScreenshots(page, 'backup-created');
 });
+
+testPage('locks a backup, and then offers neither its release nor its deletion', 'backups', async (page) => {
+  await openBackup(page);
+  await findButton(page, 'Lock…').click();
+  await page.getByLabel('Days to hold it').fill('91');
+  await waitForText(page, /max_hold_duration/);
+  await page.getByLabel('Days to hold it').fill('30');
+  await page.getByLabel('Type orders to confirm').fill('orders');
+  await findButton(page, 'Lock').click();
+  await waitForText(page, /No request can end this hold/);
+  assert.equal(await page.getByRole('button', { name: /^(Remove hold|Delete)…$/ }).count(), 0);
+  await saveScreenshots(page, 'backup-locked');
+});

@@ -21,6 +21,7 @@ import { ResultTable } from './job-tables.js';
  * @property {Schema<'JobAction'>} action
  * @property {string} [backupId]
  * @property {boolean} [requiresPeerCopy] makes the region refuse a deletion unless the other one keeps its copy
+ * @property {boolean} [isLock] asks for the length of a hold that no request can end
  * @property {string} [confirmationText] must be typed before a disruptive change
  */
 
@@ -34,6 +35,7 @@ import { ResultTable } from './job-tables.js';
 /** By group name, the epoch that a check has seen, or null for a group that did not answer. @typedef {Record<string, number | null>} Epochs */
 
 const REFUSAL_PAGE_ROW_COUNT = 3;
+const SECONDS_PER_DAY = 86_400;
 
 /** These are refused for a group whose custody has changed since the check. @type {Schema<'JobAction'>[]} */
 const CUSTODY_ACTIONS = ['takeover', 'failover', 'restore_in_place'];
@@ -48,12 +50,15 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   useLayoutEffect(() => dialog.current?.showModal(), []);
   const [newGroupName, setNewGroupName] = useState('');
   const [typedText, setTypedText] = useState('');
+  const [dayText, setDayText] = useState('');
   const [checkCount, setCheckCount] = useState(0);
-  const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, checkCount]);
+  const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, dayText, checkCount]);
   const noun = 'backups' in proposal ? 'backup copy' : 'group';
   const scopes = listScopes(proposal, session);
   const regionText = scopes.map((scope) => scope.region).join(' and ');
   const needsName = proposal.action === 'restore_as_group';
+  const needsDays = proposal.isLock === true;
+  const isDayCountMissing = needsDays && !/^[1-9]\d{0,4}$/.test(dayText);
   const deletesAllCopies = 'backups' in proposal && proposal.action === 'delete_backup';
 
   /** @param {JobScope} scope @param {boolean} dryRun @param {Epochs | null} epochs */
@@ -76,6 +81,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         allow_unreachable_peer: false,
         expire_after_seconds: null,
         local_only: false,
+        hold_until_millis: null,
+        hold_seconds: needsDays ? Number(dayText) * SECONDS_PER_DAY : null,
       },
       ...(epochs && { confirmed_groups: epochs }),
       dry_run: dryRun,
@@ -84,7 +91,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   /** @param {boolean} dryRun @param {Epochs | null} epochs */
   const submitJobs = (dryRun, epochs) => Promise.all(scopes.map((scope) => submitJob(scope, dryRun, epochs)));
   const check = useQuery(requestId, async () => {
-    if (isNameMissing) {
+    if (isNameMissing || isDayCountMissing) {
       return null;
     }
     const epochs = CUSTODY_ACTIONS.includes(proposal.action) ? await readEpochs(session, scopes[0]) : null;
@@ -106,6 +113,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
     const conditions = [
       [isRunning, 'Submitting…'],
       [isNameMissing, 'Enter a name for the new group.'],
+      [isDayCountMissing, 'Enter a whole number of days.'],
       [check.error !== null, 'Nothing can be submitted until the check succeeds.'],
       [check.data === null, 'Checking…'],
       [acceptedCount === 0, `${regionText} would accept this for no ${noun}.`],
@@ -175,6 +183,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
           onChange: (name) => setNewGroupName(name.trim()),
           disabled: isRunning,
         }),
+      needsDays &&
+        h(TextField, { label: 'Days to hold it', onChange: (text) => setDayText(text.trim()), disabled: isRunning }),
       proposal.confirmationText &&
         h(TextField, {
           label: `Type ${proposal.confirmationText} to confirm`,

@@ -7,7 +7,11 @@
  * @param {boolean} isActive whether the group is active in the region that stores this copy
  * @returns {JobProposal[]}
  */
-export function listBackupProposals({ id, group, held, stored_in: region }, peer, isActive) {
+export function listBackupProposals(
+  { id, group, held, held_until_millis: heldUntilMillis, stored_in: region },
+  peer,
+  isActive,
+) {
   const hasIntactPeerCopy = peer?.copy?.lost_ranges.length === 0;
   /** @type {(Omit<JobProposal, 'region' | 'groupNames'> | false)[]} */
   const proposals = [
@@ -32,7 +36,7 @@ export function listBackupProposals({ id, group, held, stored_in: region }, peer
       description: `Only what ${peer.region} lacks is sent, as background traffic.`,
     },
     held
-      ? {
+      ? heldUntilMillis === null && {
           action: 'unhold_backup',
           submitLabel: 'Remove hold',
           title: `Remove the hold in ${region}`,
@@ -44,6 +48,14 @@ export function listBackupProposals({ id, group, held, stored_in: region }, peer
           title: `Hold the backup in ${region}`,
           description: 'This copy cannot be deleted until the hold is removed.',
         },
+    {
+      action: 'hold_backup',
+      submitLabel: 'Lock',
+      title: 'Hold the backup for a fixed time',
+      description: 'Nobody can end this hold early or delete the backup meanwhile, in either region.',
+      isLock: true,
+      confirmationText: group,
+    },
     !held && {
       action: 'delete_backup',
       submitLabel: 'Delete',

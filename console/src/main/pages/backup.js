@@ -58,6 +58,11 @@ export function BackupPage({ session, fleet, route: { id } }) {
       session.isOperator &&
         !isActive &&
         h('p', { class: 'muted' }, 'A restore in place uses a copy in the region where the group is active.'),
+      backup.held_until_millis !== null &&
+        h(Notice, {
+          tone: 'neutral',
+          title: `Held until ${formatTime(backup.held_until_millis)} UTC. No request can end this hold.`,
+        }),
       backup.expiry_time_millis !== null &&
         h(Notice, {
           tone: 'warning',

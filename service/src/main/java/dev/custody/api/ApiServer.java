@@ -25,6 +25,7 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.json.JavalinJackson;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -44,7 +45,8 @@ public final class ApiServer implements AutoCloseable {
             int port,
             AccessTokens tokens,
             @Nullable SSLContext tls,
-            long maxRequestMemoryBytes) {}
+            long maxRequestMemoryBytes,
+            Duration maxHoldDuration) {}
 
     private final Settings settings;
     private final NodeMonitor monitor;
@@ -83,7 +85,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new AttachmentRoutes(region, attachments).listRoutes());
         routes.addAll(new VerifyRoutes(finder, calls).listRoutes());
-        routes.addAll(new JobRoutes(region, finder, calls, jobStore).listRoutes());
+        routes.addAll(new JobRoutes(region, finder, calls, jobStore, settings.maxHoldDuration()).listRoutes());
         routes.addAll(new BackupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new MaintenanceRoutes(region, maintenance).listRoutes());
         routes.addAll(new AuditRoutes(region, auditTrail).listRoutes());

@@ -16,6 +16,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +77,27 @@ final class JobRequests {
         if (request.attempt() != null && (request.attempt() < 1 || request.attempt() > MAX_ATTEMPT)) {
             throw ApiException.createInvalidRequest(
                     "attempt: %d is outside the range 1 to %d".formatted(request.attempt(), MAX_ATTEMPT));
+        }
+    }
+
+    /** An end that has passed is left to the groups, because a repeated request must still get its result. */
+    static void checkHoldEnd(JobAction action, JobTarget target, Duration maxDuration, long nowMillis) {
+        Long untilMillis = target.holdUntilMillis();
+        Long seconds = target.holdSeconds();
+        if (untilMillis == null && seconds == null) {
+            return;
+        }
+        if (action != JobAction.HOLD_BACKUP || (untilMillis != null && seconds != null)) {
+            throw ApiException.createInvalidRequest(
+                    "target.hold_until_millis and target.hold_seconds apply only to action hold_backup, and exclude each other");
+        }
+        boolean isInRange = seconds != null
+                ? seconds > 0 && seconds <= maxDuration.toSeconds()
+                : requireNonNull(untilMillis) > 0 && untilMillis - nowMillis <= maxDuration.toMillis();
+        if (!isInRange) {
+            throw ApiException.createInvalidRequest(
+                    "the hold must end between now and %s, the limit that max_hold_duration sets"
+                            .formatted(Instant.ofEpochSecond(nowMillis / 1_000).plus(maxDuration)));
         }
     }
 

@@ -52,6 +52,7 @@ final class JobRoutes {
     private final JobDryRun dryRun;
     private final ResyncTransfers transfers;
     private final GroupCalls calls;
+    private final Duration maxHoldDuration;
 
     /** Selecting groups can take 10 s. The repeat of a superseded submission skips it, and so is less likely to be superseded again. */
     private final Cache<Submission, List<JobDefinition.Group>> unstoredGroups = Caffeine.newBuilder()
@@ -62,7 +63,8 @@ final class JobRoutes {
 
     private record Submission(JobRequest request, String operator) {}
 
-    JobRoutes(Region region, GroupFinder finder, GroupCalls calls, JobStore store) {
+    JobRoutes(Region region, GroupFinder finder, GroupCalls calls, JobStore store, Duration maxHoldDuration) {
+        this.maxHoldDuration = maxHoldDuration;
         this.region = region;
         this.finder = finder;
         this.store = store;
@@ -89,6 +91,7 @@ final class JobRoutes {
     private JobView submitJob(ApiCall call) {
         JobRequest request = call.readBody(JobRequest.class);
         JobRequests.checkRequest(request);
+        JobRequests.checkHoldEnd(request.action(), request.target(), maxHoldDuration, System.currentTimeMillis());
         JobParameters parameters = JobRequests.deriveParameters(request);
         var submission = new Submission(request, call.getCaller().name());
         Supplier<JobDefinition> resolveDefinition = () -> new JobDefinition(

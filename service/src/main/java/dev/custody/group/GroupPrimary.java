@@ -1,11 +1,11 @@
 package dev.custody.group;
 
-import dev.custody.group.backup.BackupExpiry;
 import dev.custody.group.backup.CloneBlocks;
 import dev.custody.group.backup.CloneCompletion;
 import dev.custody.group.backup.CloneRequests;
 import dev.custody.group.backup.CloneSource;
 import dev.custody.group.backup.Divergence;
+import dev.custody.group.backup.GroupBackups;
 import dev.custody.group.backup.SnapshotPins;
 import dev.custody.group.command.AuditExport;
 import dev.custody.group.command.AutomaticTakeover;
@@ -87,7 +87,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final CloneSource cloneSource;
     private final CloneRequests cloneRequests;
     private final CloneCompletion cloneCompletion;
-    private final BackupExpiry backupExpiry;
+    private final GroupBackups backups;
     private final GroupChanges changes;
     private final UnmanagedClientCheck clientCheck;
     private final AutomaticTakeover automaticTakeover;
@@ -141,16 +141,16 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.writeCredits = new WriteCredits(context, lag, shard.context().regionNetwork(), shard.writeMemory());
         this.writer = new DiskWriter(context, lag, cloneRequests, writeCredits, uncommittedWrites);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
-        this.backupExpiry = new BackupExpiry(context);
+        this.backups = new GroupBackups(context, mirror);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
-        this.changes = new GroupChanges(context, mirror, servers, cloneSource, clientCheck);
+        this.changes = new GroupChanges(context, mirror, servers, cloneSource, backups, clientCheck);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
         markBusy();
     }
 
     void handleMirrorMessage(String peerNode, MirrorMessage message) {
         markBusy();
-        mirror.handleMessage(peerNode, message);
+        mirror.handleMessage(peerNode, message, backups::answerQuestion);
     }
 
     boolean holdsLease() {
@@ -397,7 +397,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         audit.advance();
         cloneSource.advance();
         cloneCompletion.advance();
-        backupExpiry.advance(nowMillis);
+        backups.advance(nowMillis);
         new StateLimits(context).trimHistory();
         divergence.compareNewBackups(nowMillis);
         snapshotPins.releaseIdlePins(nowMillis);

@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.Wire;
 import java.util.List;
@@ -9,14 +10,14 @@ import java.util.UUID;
  * The receiver's answer to a {@link CopyOffer}.
  *
  * @param lostRanges those of a complete copy
- * @param offerLogIndex the position in the sender's log at which it made the offer that is answered
+ * @param holdRecord that of the offer that is answered, which a complete copy has merged
  */
 public record CopyProgress(
         @Wire(1) UUID copyId,
         @Wire(2) State state,
         @Wire(3) long stagedAddress,
         @Wire(4) List<LostRange> lostRanges,
-        @Wire(5) long offerLogIndex) {
+        @Wire(5) HoldRecord holdRecord) {
 
     public enum State {
         @Wire(1)

@@ -27,7 +27,8 @@ public sealed interface MirrorMessage extends Message {
             @Wire(3) long queryId,
             @Wire(4) boolean confirmTerm,
             @Wire(5) PeerReport report,
-            @Wire(6) @Nullable UUID countedForkId)
+            @Wire(6) @Nullable UUID countedForkId,
+            @Wire(30) @Nullable BackupQuestion<?> question)
             implements MirrorMessage {
         public boolean mayBelongToTakeover() {
             return confirmTerm && report.record().custody().isStandby();
@@ -42,7 +43,13 @@ public sealed interface MirrorMessage extends Message {
     record CustodyAnswer(
             @Wire(1) UUID groupId,
             @Wire(2) long queryId,
-            @Wire(3) PeerReport report) implements MirrorMessage {}
+            @Wire(3) PeerReport report,
+            @Wire(30) @Nullable BackupReply reply)
+            implements MirrorMessage {
+        public CustodyAnswer(UUID groupId, long queryId, PeerReport report) {
+            this(groupId, queryId, report, null);
+        }
+    }
 
     /** A takeover's query has arrived, and its answer may be late. It is no contact. */
     @Wire(160)

@@ -53,7 +53,8 @@ public final class PeerChannel {
             SendHistory history,
             LongSupplier deadlineMillis,
             @Nullable UUID countedForkId,
-            Consumer<@Nullable PeerReport> callback) {}
+            @Nullable BackupQuestion<?> question,
+            Consumer<@Nullable CustodyAnswer> callback) {}
 
     private final UUID groupId;
     private final String groupName;
@@ -206,6 +207,26 @@ public final class PeerChannel {
     /** See {@link CustodyQuery} for {@code countedForkId}. {@code timeout} may change while the query is pending. */
     public void readFreshReport(
             Supplier<Duration> timeout, @Nullable UUID countedForkId, Consumer<@Nullable PeerReport> callback) {
+        sendFreshQuery(
+                timeout, countedForkId, null, answer -> callback.accept(answer == null ? null : answer.report()));
+    }
+
+    /** Calls back with the reply that the peer gave under a confirmed term, or null on timeout. */
+    public <R extends BackupReply> void askPeer(
+            Duration timeout, BackupQuestion<R> question, Consumer<@Nullable R> callback) {
+        sendFreshQuery(
+                () -> timeout,
+                null,
+                question,
+                answer -> callback.accept(
+                        answer == null ? null : question.getReplyType().cast(answer.reply())));
+    }
+
+    private void sendFreshQuery(
+            Supplier<Duration> timeout,
+            @Nullable UUID countedForkId,
+            @Nullable BackupQuestion<?> question,
+            Consumer<@Nullable CustodyAnswer> callback) {
         long startMillis = loop.getMonotonicMillis();
         freshQueries.put(
                 generateQueryId(),
@@ -214,6 +235,7 @@ public final class PeerChannel {
                         new SendHistory(),
                         () -> startMillis + timeout.get().toMillis(),
                         countedForkId,
+                        question,
                         callback));
         sendDueQueries();
     }
@@ -281,7 +303,7 @@ public final class PeerChannel {
                     + loop.getRandom().nextLong(REFRESH_MILLIS / 4);
         }
         if (query != null) {
-            query.callback().accept(answer.report());
+            query.callback().accept(answer);
         }
     }
 
@@ -380,7 +402,8 @@ public final class PeerChannel {
                         queryId,
                         fresh != null,
                         localReport.get(),
-                        fresh == null ? null : fresh.countedForkId()));
+                        fresh == null ? null : fresh.countedForkId(),
+                        fresh == null ? null : fresh.question()));
     }
 
     /** On an unbroken connection, a query is resent only once a later message has overtaken it, so no queue multiplies it. */

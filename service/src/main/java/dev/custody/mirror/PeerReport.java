@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param unmirroredBytes an upper bound on the data that the sender would have to mirror, beyond its branch
  * @param storedBytes the same for a full copy
  * @param hosts null unless the sender is a standby that answers under a confirmed term
- * @param keptBackupIds the complete backups that the sender is not about to delete
  * @param replicaNodes the nodes that store a delta in the sender's region, its primary first
  * @param backlog null unless the sender is transferring a delta to its standby
  * @param unguardedWriters the clients that could write stale data if the sender, a standby, became active
@@ -44,7 +43,7 @@ public record PeerReport(
         @Wire(10) long storedBytes,
         @Wire(11) List<ServerCondition> serversNotRunning,
         @Wire(55) @Nullable RegionHosts hosts,
-        @Wire(12) List<String> keptBackupIds,
+
         @Wire(13) BranchReport branch,
         @Wire(20) List<String> replicaNodes,
         @Wire(21) @Nullable DeltaBacklog backlog,
@@ -71,7 +70,6 @@ public record PeerReport(
                 isFullCopy ? dataBytes : storedBytes,
                 serversNotRunning,
                 hosts,
-                keptBackupIds,
                 branch,
                 replicaNodes,
                 backlog,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param spannedEpochs the local epochs held since the fork, ascending; the last is {@code epoch}
  * @param divergedBytes the size of the 4 KiB blocks written since the fork
  * @param differingBytes the size of those whose content differs from the fork; null until they have been compared
- * @param held whether deletion is refused, and expiry suspended
+ * @param held whether this region's copy has a hold that a request can end; see {@link #isHeldOrLocked}
  * @param replacedBy for a restore in place, the backup that was restored; it takes the fork's place in both sizes
  * @param lostRanges the first ranges that this region is known to have lost
  * @param hasForkSpec whether {@code spec} is known to equal the fork's; false in the labels of releases before 0.3.0
@@ -46,7 +46,8 @@ public record Backup(
         @Wire(20) @Stored("changeList") @Nullable ChangeList changeList,
         @Wire(21) @Stored("tracksDeletion") boolean tracksDeletion,
         @Wire(22) @Stored("fork") @Nullable Fork fork,
-        @Wire(23) @Stored("retentionMillis") @Nullable Long retentionMillis) {
+        @Wire(23) @Stored("retentionMillis") @Nullable Long retentionMillis,
+        @Wire(24) @Stored("holdRecord") HoldRecord holdRecord) {
     public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
 
     /**
@@ -67,6 +68,7 @@ public record Backup(
 
     public Backup {
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
+        holdRecord = Objects.requireNonNullElse(holdRecord, HoldRecord.NONE);
     }
 
     public Backup(
@@ -108,7 +110,8 @@ public record Backup(
                 null,
                 false,
                 null,
-                null);
+                null,
+                HoldRecord.NONE);
     }
 
     /** How closely a region can list the ranges that the backup has changed, most precise first. None omits one. */
@@ -201,7 +204,8 @@ public record Backup(
                         ChangeList.EXACT,
                         tracksDeletion,
                         null,
-                        null);
+                        null,
+                        holdRecord);
     }
 
     /** Explains why the copy in {@code regionName} has no {@link #fork}. */
@@ -221,15 +225,21 @@ public record Backup(
         return cause != Cause.DELETE_GROUP && (!tracksDeletion || (deletedGroup != null && deletedGroup.estimated()));
     }
 
+    /** Returns whether deletion is refused, and expiry suspended. */
+    public boolean isHeldOrLocked() {
+        return held || holdRecord.isLocked();
+    }
+
+    /** Ignores holds. */
     public boolean hasExpired(long nowMillis) {
-        Long expiryTimeMillis = findExpiryTimeMillis();
-        return expiryTimeMillis != null && nowMillis >= expiryTimeMillis;
+        Long durationMillis = findRetentionMillis();
+        return durationMillis != null && nowMillis >= sealTimeMillis + durationMillis;
     }
 
     /** Returns null for a backup that does not expire. */
     public @Nullable Long findExpiryTimeMillis() {
         Long durationMillis = findRetentionMillis();
-        return durationMillis != null && !held ? sealTimeMillis + durationMillis : null;
+        return durationMillis != null && !isHeldOrLocked() ? sealTimeMillis + durationMillis : null;
     }
 
     /** Returns null for a backup that does not expire even without a hold. */
@@ -244,7 +254,15 @@ public record Backup(
 
     public Backup withState(long newDivergedBytes, @Nullable Long newDifferingBytes, boolean newHeld) {
         return copyLabel(
-                spec, newDivergedBytes, newDifferingBytes, newHeld, lostRanges, deletedGroup, changeList, fork);
+                spec,
+                newDivergedBytes,
+                newDifferingBytes,
+                newHeld,
+                lostRanges,
+                deletedGroup,
+                changeList,
+                fork,
+                holdRecord);
     }
 
     private Backup copyLabel(
@@ -255,7 +273,8 @@ public record Backup(
             List<LostRange> newLostRanges,
             @Nullable DeletedGroup newDeletedGroup,
             @Nullable ChangeList newChangeList,
-            @Nullable Fork newFork) {
+            @Nullable Fork newFork,
+            HoldRecord newHoldRecord) {
         return new Backup(
                 id,
                 group,
@@ -279,29 +298,56 @@ public record Backup(
                 newChangeList,
                 tracksDeletion,
                 newFork,
-                retentionMillis);
+                retentionMillis,
+                newHoldRecord);
     }
 
     public Backup withLostRanges(List<LostRange> newLostRanges) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, newLostRanges, deletedGroup, changeList, fork);
+        return copyLabel(
+                spec, divergedBytes, differingBytes, held, newLostRanges, deletedGroup, changeList, fork, holdRecord);
     }
 
     public Backup withSpec(GroupSpec newSpec) {
         // Equal specs share one object.
         Fork newFork = fork != null && fork.spec().equals(newSpec) ? new Fork(newSpec, fork.diskNames()) : fork;
-        return copyLabel(newSpec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, changeList, newFork);
+        return copyLabel(
+                newSpec,
+                divergedBytes,
+                differingBytes,
+                held,
+                lostRanges,
+                deletedGroup,
+                changeList,
+                newFork,
+                holdRecord);
     }
 
     public Backup withDeletedGroup(@Nullable DeletedGroup newDeletedGroup) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, newDeletedGroup, changeList, fork);
+        return copyLabel(
+                spec, divergedBytes, differingBytes, held, lostRanges, newDeletedGroup, changeList, fork, holdRecord);
     }
 
     public Backup withChangeList(@Nullable ChangeList newChangeList) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, newChangeList, fork);
+        return copyLabel(
+                spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, newChangeList, fork, holdRecord);
+    }
+
+    public Backup withHolds(boolean newHeld, HoldRecord newHoldRecord) {
+        return copyLabel(
+                spec,
+                divergedBytes,
+                differingBytes,
+                newHeld,
+                lostRanges,
+                deletedGroup,
+                changeList,
+                fork,
+                newHoldRecord);
     }
 
     public Backup withFork(@Nullable Fork newFork) {
-        return copyLabel(spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, changeList, newFork);
+        return copyLabel(
+                spec, divergedBytes, differingBytes, held, lostRanges, deletedGroup, changeList, newFork, holdRecord);
     }
 
     /** Returns {@link #changeList}, or for an earlier release's label what holds for any copy. A deletion's lists all its data. */

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param allowUnreachablePeer whether a restore in place proceeds if the peer does not answer at its start
  * @param expireAfterSeconds the retention of a new recovery point; null keeps it until it is deleted
  * @param localOnly whether a new recovery point is not copied to the peer region
+ * @param holdUntilMillis the end of a hold that no request can end earlier
+ * @param holdSeconds the same as a duration, which a repeated request leaves unchanged
  */
 public record JobTarget(
         @Wire(1) @Stored("backupId") @Nullable String backupId,
@@ -30,12 +32,14 @@ public record JobTarget(
         @Wire(8) @Stored("backupInPeer") boolean backupInPeer,
         @Wire(9) @Stored("allowUnreachablePeer") boolean allowUnreachablePeer,
         @Wire(31) @Stored("expireAfterSeconds") @Nullable Long expireAfterSeconds,
-        @Wire(32) @Stored("localOnly") boolean localOnly) {
+        @Wire(32) @Stored("localOnly") boolean localOnly,
+        @Wire(33) @Stored("holdUntilMillis") @Nullable Long holdUntilMillis,
+        @Wire(34) @Stored("holdSeconds") @Nullable Long holdSeconds) {
     public static final JobTarget NONE = new JobTarget(null, null, false);
     public static final JobTarget PURGE = new JobTarget(null, null, false, false, true);
 
     public static final JobTarget ALL_COPIES =
-            new JobTarget(null, null, false, false, false, true, null, false, false, null, false);
+            new JobTarget(null, null, false, false, false, true, null, false, false, null, false, null, null);
 
     public JobTarget(
             @Nullable String backupId,
@@ -43,7 +47,20 @@ public record JobTarget(
             boolean startServers,
             boolean requirePeerCopy,
             boolean purge) {
-        this(backupId, newGroup, startServers, requirePeerCopy, purge, false, null, false, false, null, false);
+        this(
+                backupId,
+                newGroup,
+                startServers,
+                requirePeerCopy,
+                purge,
+                false,
+                null,
+                false,
+                false,
+                null,
+                false,
+                null,
+                null);
     }
 
     public JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
@@ -62,7 +79,9 @@ public record JobTarget(
                 backupInPeer,
                 allowUnreachablePeer,
                 expireAfterSeconds,
-                localOnly);
+                localOnly,
+                holdUntilMillis,
+                holdSeconds);
     }
 
     public JobTarget withUnreachablePeerAllowed(boolean allowed) {
@@ -77,15 +96,41 @@ public record JobTarget(
                 backupInPeer,
                 allowed,
                 expireAfterSeconds,
-                localOnly);
+                localOnly,
+                holdUntilMillis,
+                holdSeconds);
     }
 
     public static JobTarget selectBackupForRestore(String backupId, String restoreRequestId) {
-        return new JobTarget(backupId, null, false, false, false, false, restoreRequestId, false, false, null, false);
+        return new JobTarget(
+                backupId, null, false, false, false, false, restoreRequestId, false, false, null, false, null, null);
     }
 
     public static JobTarget selectBackupInPeer(String backupId) {
-        return new JobTarget(backupId, null, false, false, false, false, null, true, false, null, false);
+        return new JobTarget(backupId, null, false, false, false, false, null, true, false, null, false, null, null);
+    }
+
+    public static JobTarget describeHold(
+            boolean allCopies, @Nullable Long holdUntilMillis, @Nullable Long holdSeconds) {
+        return new JobTarget(
+                null,
+                null,
+                false,
+                false,
+                false,
+                allCopies,
+                null,
+                false,
+                false,
+                null,
+                false,
+                holdUntilMillis,
+                holdSeconds);
+    }
+
+    /** Returns null for a hold without an end. */
+    public @Nullable Long findHoldEndMillis(long nowMillis) {
+        return holdSeconds == null ? holdUntilMillis : Long.valueOf(nowMillis + holdSeconds * 1_000);
     }
 
     public static JobTarget describeRecoveryPoint(@Nullable Duration retention, boolean localOnly) {
@@ -100,7 +145,9 @@ public record JobTarget(
                 false,
                 false,
                 retention == null ? null : retention.toSeconds(),
-                localOnly);
+                localOnly,
+                null,
+                null);
     }
 
     public static JobTarget selectBackup(String backupId) {

@@ -48,6 +48,7 @@ final class ConfigurationChecks {
         checkPort("link_port", configuration.advertisedHost(), configuration.linkPort());
         checkKey("advertised_link_address", () -> Addresses.parseAddress(configuration.advertisedLinkAddress()));
         checkKey("repair_delay", () -> Units.parseDuration(configuration.repairDelay()));
+        checkKey("max_hold_duration", () -> Units.parseDuration(configuration.maxHoldDuration()));
         checkKey(
                 "scrub_interval",
                 () -> checkCondition(

@@ -112,7 +112,8 @@ public final class Node {
                 configuration.apiPort(),
                 security.tokens(),
                 socketContext,
-                Runtime.getRuntime().maxMemory() / 4);
+                Runtime.getRuntime().maxMemory() / 4,
+                Units.parseDuration(configuration.maxHoldDuration()));
         ApiServer.start(
                 apiSettings,
                 region,

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param repairDelay how long a node may be absent before this node, as the controller, replaces its replicas
  * @param scrubInterval the pause before each pass that verifies all stored blocks
  * @param linkRate the most that the whole region sends to its peer, such as {@code 10gbit}
+ * @param maxHoldDuration the longest hold that no request can end
  */
 @JsonIgnoreProperties("skip_unchanged_blocks") // A key of 0.1.0. Compression against the base has its effect.
 public record NodeConfiguration(
@@ -52,10 +53,12 @@ public record NodeConfiguration(
         Map<String, Driver> drivers,
         String repairDelay,
         String scrubInterval,
-        String linkRate) {
+        String linkRate,
+        String maxHoldDuration) {
     public static final String DEFAULT_REPAIR_DELAY = "5m";
     public static final String DEFAULT_SCRUB_INTERVAL = "6h";
     public static final String DEFAULT_LINK_RATE = "10gbit";
+    public static final String DEFAULT_MAX_HOLD_DURATION = "90d";
     public static final long MIN_LINK_BITS_PER_SECOND = 1_000_000;
     private static final String DEFAULT_BIND_HOST = "127.0.0.1";
 
@@ -118,7 +121,8 @@ public record NodeConfiguration(
             @JsonProperty("drivers") @Nullable Map<String, Driver> drivers,
             @JsonProperty("repair_delay") @Nullable String repairDelay,
             @JsonProperty("scrub_interval") @Nullable String scrubInterval,
-            @JsonProperty("link_rate") @Nullable String linkRate) {
+            @JsonProperty("link_rate") @Nullable String linkRate,
+            @JsonProperty("max_hold_duration") @Nullable String maxHoldDuration) {
         String effectiveBindHost = requireNonNullElse(bindHost, DEFAULT_BIND_HOST);
         String effectiveAdvertisedHost = requireNonNullElse(advertisedHost, effectiveBindHost);
         return new NodeConfiguration(
@@ -140,7 +144,8 @@ public record NodeConfiguration(
                 requireNonNullElse(drivers, Map.of()),
                 requireNonNullElse(repairDelay, DEFAULT_REPAIR_DELAY),
                 requireNonNullElse(scrubInterval, DEFAULT_SCRUB_INTERVAL),
-                requireNonNullElse(linkRate, DEFAULT_LINK_RATE));
+                requireNonNullElse(linkRate, DEFAULT_LINK_RATE),
+                requireNonNullElse(maxHoldDuration, DEFAULT_MAX_HOLD_DURATION));
     }
 
     String formatAdvertisedAddress(int port) {
@@ -167,6 +172,7 @@ public record NodeConfiguration(
                 drivers,
                 repairDelay,
                 scrubInterval,
-                linkRate);
+                linkRate,
+                maxHoldDuration);
     }
 }

@@ -692,7 +692,7 @@ components:
           description: >-
             For a request that is sent to both regions. A delete_backup is refused while the backup is being copied, and
             unless the peer answers that its copy is neither held nor in use. A hold_backup or unhold_backup also reaches
-            a copy in the peer region that no request has held or unheld there
+            the copy in the peer region, except that it ends no hold of that copy alone
           type: boolean
         restore_request_id:
           description: For copy_backup, the peer's restore_in_place that will follow. Both regions keep the backup for it
@@ -710,6 +710,14 @@ components:
         local_only:
           description: Keeps create_backup from copying the backup to the peer region
           type: boolean
+        hold_until_millis:
+          description: Makes hold_backup hold all copies until this time. No request can end that hold earlier
+          type: [integer, 'null']
+          format: int64
+        hold_seconds:
+          description: Like hold_until_millis, as a duration from the request
+          type: [integer, 'null']
+          format: int64
     ApiError:
       type: object
       properties:
@@ -839,6 +847,10 @@ components:
             The ID under which the disks at the fork are shown, downloaded and restored like a backup. Null unless this
             copy retains them
           type: [string, 'null']
+        held_until_millis:
+          description: The earliest end of a hold that no request can end. Null without one
+          type: [integer, 'null']
+          format: int64
     LostRange:
       type: object
       properties:

@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,13 @@ final class ApiFixture implements AutoCloseable {
     final FakeMonitor monitor = new FakeMonitor();
     final ApiServer server = ApiServer.start(
             new ApiServer.Settings(
-                    "north-1", "127.0.0.1", 0, new AccessTokens(() -> TOKENS), null, REQUEST_MEMORY_BYTES),
+                    "north-1",
+                    "127.0.0.1",
+                    0,
+                    new AccessTokens(() -> TOKENS),
+                    null,
+                    REQUEST_MEMORY_BYTES,
+                    Duration.ofDays(90)),
             region,
             new CheckOnlyMaintenance(() -> null),
             region,

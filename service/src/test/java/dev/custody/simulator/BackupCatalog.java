@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.model.Backup;
+import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -102,7 +103,8 @@ final class BackupCatalog {
                         .withLostRanges(List.of())
                         .withDeletedGroup(null)
                         .withChangeList(null)
-                        .withFork(null),
+                        .withFork(null)
+                        .withHolds(false, HoldRecord.NONE),
                 version);
         String ownerId = Names.removeForkSuffix(label.id());
         boolean isBranch = contentsById.getOrDefault(ownerId, content).label().cause() == Backup.Cause.PEER_BRANCH;

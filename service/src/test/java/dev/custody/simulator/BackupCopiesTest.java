@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.CopyProgress;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.PeerReport;
@@ -134,12 +135,8 @@ final class BackupCopiesTest {
     }
 
     private static boolean reportsDeletion(Message message) {
-        PeerReport report = switch (message) {
-            case MirrorMessage.CustodyQuery query -> query.report();
-            case MirrorMessage.CustodyAnswer answer -> answer.report();
-            default -> null;
-        };
-        return report != null && !report.branch().resolveUsage().deletingIds().isEmpty();
+        return message instanceof MirrorMessage.CustodyQuery query
+                && query.question() instanceof BackupQuestion.VoteOnDeletion;
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
-import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.ChunkPayload;
 import dev.custody.mirror.CopyOffer;
@@ -134,8 +133,7 @@ final class ReleasedBackupFiguresTest {
                 0,
                 List.of(),
                 null,
-                List.of(),
-                new BranchReport(false, List.of(), offer, null, BackupUsage.NONE, false, null),
+                new BranchReport(false, List.of(), offer, null, List.of()),
                 List.of(),
                 null,
                 List.of(),

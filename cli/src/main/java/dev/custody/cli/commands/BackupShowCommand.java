@@ -46,6 +46,7 @@ final class BackupShowCommand extends ClusterCommand {
                 .addRow("Stored in", merged.formatCopies())
                 .addRow("Made by", Formats.formatEnum(backup.cause()))
                 .addRow("Held", backup.held() ? "yes" : "no")
+                .addRow("Held until", backup.heldUntilMillis() == null ? "-" : formatTime(backup.heldUntilMillis()))
                 .addRow("Expires", backup.expiryTimeMillis() == null ? "never" : formatTime(backup.expiryTimeMillis()))
                 .addRow("Epoch", backup.epoch())
                 .addRow("Spanned epochs", Formats.formatList(backup.spannedEpochs()))

@@ -85,6 +85,7 @@ class BackupExporterTest {
                         Map.of(),
                         false,
                         Backup.ChangeList.EXACT,
+                        null,
                         null));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();

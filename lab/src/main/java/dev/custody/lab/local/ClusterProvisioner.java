@@ -146,7 +146,8 @@ final class ClusterProvisioner {
                 createDrivers(),
                 NodeConfiguration.DEFAULT_REPAIR_DELAY,
                 NodeConfiguration.DEFAULT_SCRUB_INTERVAL,
-                NodeLinkRates.formatRate(options.nodeLinkBitsPerSecond()));
+                NodeLinkRates.formatRate(options.nodeLinkBitsPerSecond()),
+                NodeConfiguration.DEFAULT_MAX_HOLD_DURATION);
         YamlFiles.write(layout.getConfigurationFile(name), configuration);
         return new LocalNode(
                 name,

@@ -55,7 +55,10 @@ class BackupUseIT {
                 .requiredAt("/results/0/backup_id")
                 .asText();
 
-        assertThat(countBytesSentByNorth() - linkBytes).isBetween(2L * DIVERGED_BYTES, 3L * DIVERGED_BYTES);
+        assertThat(countBytesSentByNorth() - linkBytes)
+                .as("both sides' changes, and the fork's blocks that north overwrote")
+                .isBetween(3L * DIVERGED_BYTES, 4L * DIVERGED_BYTES);
+        assertContent(SOUTH, "fork:" + backupId + "/data", createPayload(1, SHARED_BYTES));
         assertThat(CLUSTER.runCustodyJson(restore)
                         .requiredAt("/results/0/backup_id")
                         .asText())

@@ -180,7 +180,7 @@ class TlsClientsIT {
         URI allowed = issueNbdClient("restorer", "ledger");
         URI refused = issueNbdClient("other", "ledg");
 
-        assertThat(listExports(allowed)).containsExactly(export, "ledger/data");
+        assertThat(listExports(allowed)).containsExactly(export, "fork:" + backupId + "/data", "ledger/data");
         assertThat(listExports(refused)).isEmpty();
         assertThatThrownBy(() -> NbdClient.connect(refused, export)).hasMessageContaining("does not allow group");
         try (NbdClient backup = NbdClient.connect(allowed, export)) {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param groupLabelsEstimated see {@link Backup#hasEstimatedGroupLabels}
  * @param spec the group at the seal; {@link GroupSpec#listDisks} lists the backup's disks
  * @param forkId the ID under which the disks at the fork are read and restored; null unless this copy retains them
+ * @param heldUntilMillis the earliest end of a hold that no request can end; null without one
  */
 public record BackupView(
         String id,
@@ -46,7 +47,8 @@ public record BackupView(
         Map<String, String> groupLabels,
         boolean groupLabelsEstimated,
         Backup.ChangeList changeList,
-        @Nullable String forkId) {
+        @Nullable String forkId,
+        @Nullable Long heldUntilMillis) {
     /** Orders a backup's copies for reading: by their known losses, and then the original first. */
     public static final Comparator<BackupView> PREFERRED_FIRST = Comparator.comparingLong((BackupView copy) ->
                     copy.lostRanges.stream().mapToLong(LostRange::lengthBytes).sum())
@@ -82,7 +84,8 @@ public record BackupView(
                 groupLabels,
                 groupLabelsEstimated,
                 changeList,
-                forkId);
+                forkId,
+                heldUntilMillis);
     }
 
     public static BackupView describeBackup(Backup backup, String regionName, Map<String, String> groupLabels) {
@@ -101,7 +104,7 @@ public record BackupView(
                 backup.operator(),
                 backup.spec(),
                 backup.cause(),
-                backup.held(),
+                backup.isHeldOrLocked(),
                 regionName,
                 backup.replacedBy(),
                 backup.findExpiryTimeMillis(),
@@ -110,6 +113,7 @@ public record BackupView(
                 groupLabels,
                 backup.hasEstimatedGroupLabels(),
                 backup.resolveChangeList(),
-                backup.fork() == null ? null : Names.formatForkId(backup.id()));
+                backup.fork() == null ? null : Names.formatForkId(backup.id()),
+                backup.holdRecord().isLocked() ? backup.holdRecord().lockEndMillis() : null);
     }
 }

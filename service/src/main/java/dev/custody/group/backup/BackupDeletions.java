@@ -1,102 +1,220 @@
 package dev.custody.group.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.custody.custody.Refusal;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.StateLimits;
+import dev.custody.group.state.BackupTable.DeletionVote;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupQuestion;
+import dev.custody.mirror.BackupReply;
+import dev.custody.mirror.CopyCapacity;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
+import dev.custody.model.NodeId;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes backups on an operator's request. */
-public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
-    /** How long the peer refuses to hold or restore its copy after this one is deleted. Its own job arrives meanwhile. */
-    private static final Duration PEER_DELETION_TIMEOUT = Duration.ofSeconds(30);
+/** Deletes backups on an operator's request, and answers the peer's questions about its own deletions. */
+public final class BackupDeletions {
+    /** How long a {@link DeletionVote} lasts. The job reaches the other region meanwhile. */
+    private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final PrimaryContext context;
+    private final GroupMirror mirror;
+    private final ChangeRules rules;
+
+    /** One backup ID for each deletion that awaits the peer's answer. Such a deletion ends with the term. */
+    private final List<String> pendingBackupIds = new ArrayList<>();
+
+    private final Map<String, Long> voteMillisByBackupId = new HashMap<>();
+
+    BackupDeletions(PrimaryContext context, GroupMirror mirror) {
+        this.context = context;
+        this.mirror = mirror;
+        this.rules = new ChangeRules(context);
+    }
+
+    public void deleteBackup(AttemptRun run, String backupId, JobTarget target) {
+        if (target.allCopies()) {
+            deleteAfterPeerVote(run, backupId);
+        } else if (isAllowed(run, backupId)) {
+            if (target.requirePeerCopy()) {
+                deleteIfPeerKeepsCopy(run, backupId);
+            } else {
+                logDeletion(run, backupId, "");
+            }
+        }
+    }
 
     /**
-     * Deletes this region's copy as part of a deletion in both regions. The query tells the peer of the deletion, so a
-     * hold or a restore there is either in the answer or refused.
+     * The peer may already have deleted its copy, in the belief that nothing protects this one. A use that begins and ends during
+     * this region's own deletion could make only the peer refuse, whereas a hold lasts.
      */
-    public void deleteWithPeerCopy(AttemptRun run, String backupId) {
-        if (!isAllowedWithPeerCopy(run, backupId)) {
+    public @Nullable Refusal checkNotBeingDeleted(String backupId, boolean isHold) {
+        DeletionVote vote = findVote(backupId);
+        boolean isBeingDeleted = (vote != null && vote.accepted()) || (!isHold && pendingBackupIds.contains(backupId));
+        return isBeingDeleted && checkLocalCopy(backupId) == null
+                ? refuse(
+                        RefusalReason.UNKNOWN_BACKUP,
+                        "backup {backup} is being deleted. Next: custody backup list {group}",
+                        backupId)
+                : null;
+    }
+
+    BackupReply voteOnDeletion(BackupQuestion.VoteOnDeletion question) {
+        String backupId = question.backupId();
+        Refusal objection = null;
+        if (context.getProposed().findBackup(backupId) != null) {
+            objection = findObjection(backupId, question.jobRequestId());
+            if (!question.dryRun()) {
+                logVote(backupId, new DeletionVote(question.jobRequestId(), objection == null));
+            }
+        }
+        return objection == null
+                ? new BackupReply.Vote(null, "")
+                : new BackupReply.Vote(objection.reason(), objection.message());
+    }
+
+    BackupReply describeCopy(String backupId) {
+        StoredBackup backup = context.getProposed().findBackup(backupId);
+        if (backup == null) {
+            var capacity = new CopyCapacity(
+                    context.getLog().getAvailableBytes(),
+                    new StateLimits(context).computeMaxIncomingSpecBytes(),
+                    context.listInSyncMembers().stream().map(NodeId::name).toList());
+            return new BackupReply.CopyStatus(false, false, false, capacity);
+        }
+        boolean isDamaged = !backup.label().lostRanges().isEmpty();
+        return new BackupReply.CopyStatus(
+                !isDamaged && !pendingBackupIds.contains(backupId),
+                isDamaged,
+                rules.checkBackupUnused(backupId) != null,
+                null);
+    }
+
+    /** A new primary counts the timeout of an inherited vote from its own start. */
+    void removeExpiredVotes(long nowMillis) {
+        List<String> backupIds = List.copyOf(
+                context.getProposed().getBackups().getDeletionVotes().keySet());
+        voteMillisByBackupId.keySet().removeIf(backupId -> findVote(backupId) == null);
+        for (String backupId : backupIds) {
+            if (nowMillis - voteMillisByBackupId.computeIfAbsent(backupId, _ -> nowMillis) >= VOTE_TIMEOUT.toMillis()) {
+                context.propose(new GroupCommand.SetDeletionVote(backupId, null));
+            }
+        }
+    }
+
+    /** A hold or a restore in the peer region either precedes its vote and refuses the deletion, or is itself refused. */
+    private void deleteAfterPeerVote(AttemptRun run, String backupId) {
+        if (!isAllowedInBothRegions(run, backupId)) {
             return;
         }
-        var rules = new ChangeRules(context);
+        Refusal silence = refuse(
+                RefusalReason.PEER_UNREACHABLE,
+                "{peer} did not answer, and may hold a copy of backup {backup}. Next: restore the link and repeat this command, or delete only the copies in {local} with --created-by REQUEST_ID --region {local}",
+                backupId);
         if (!mirror.mayLinkBeUp()) {
-            run.refuseIfPresent(rules.checkPeerBackupDeletion(backupId, null), null);
+            run.refuseIfPresent(silence, null);
             return;
         }
-        List<String> deletingIds = run.attempt().dryRun() ? new ArrayList<>() : context.getAllCopiesDeletionIds();
-        deletingIds.add(backupId);
-        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
-            if (isAllowedWithPeerCopy(run, backupId)
-                    && !refuseInBothRegions(run, backupId, rules.checkPeerBackupDeletion(backupId, report))
-                    && !run.refuseIfPresent(
-                            rules.checkDeletionNotRefusedByPeer(backupId, parseJobId(run), requireNonNull(report)),
-                            null)) {
+        var question = new BackupQuestion.VoteOnDeletion(
+                backupId, parseJobId(run), run.attempt().dryRun());
+        askPeer(run, backupId, question, vote -> {
+            Refusal objection = vote == null
+                    ? silence
+                    : vote.objection() == null ? null : new Refusal(vote.objection(), vote.message());
+            if (isAllowedInBothRegions(run, backupId) && !refuseInBothRegions(run, backupId, objection)) {
                 logDeletion(run, backupId, "");
-                context.getLoop().schedule(PEER_DELETION_TIMEOUT, () -> deletingIds.remove(backupId));
-            } else {
-                deletingIds.remove(backupId);
             }
         });
     }
 
-    /**
-     * A conditional deletion withdraws the backup from this region's reports before it asks the peer. Of two that
-     * overlap in the two regions, at least one therefore finds the other's copy withdrawn.
-     */
-    public void deleteBackup(AttemptRun run, String backupId, boolean requiresPeerCopy) {
-        if (!isAllowed(run, backupId)) {
-            return;
-        }
-        if (!requiresPeerCopy) {
-            logDeletion(run, backupId, "");
-            return;
-        }
-        List<String> pendingIds = run.attempt().dryRun() ? new ArrayList<>() : context.getPendingDeletionIds();
-        pendingIds.add(backupId);
-        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
-            if (isAllowed(run, backupId)
-                    && !run.refuseIfPresent(new ChangeRules(context).checkPeerCopy(backupId, report), null)) {
+    /** Of two such deletions that overlap in the two regions, at least one finds the other pending. */
+    private void deleteIfPeerKeepsCopy(AttemptRun run, String backupId) {
+        askPeer(run, backupId, new BackupQuestion.DescribeCopy(backupId), peerCopy -> {
+            if (isAllowed(run, backupId) && !run.refuseIfPresent(checkPeerCopy(backupId, peerCopy), null)) {
                 logDeletion(
                         run,
                         backupId,
                         "; %s keeps its copy".formatted(context.getRegions().peerRegion()));
             }
+        });
+    }
+
+    private <R extends BackupReply> void askPeer(
+            AttemptRun run, String backupId, BackupQuestion<R> question, Consumer<@Nullable R> callback) {
+        List<String> pendingIds = run.attempt().dryRun() ? new ArrayList<>() : pendingBackupIds;
+        pendingIds.add(backupId);
+        mirror.askPeer(question, reply -> {
+            callback.accept(reply);
             pendingIds.remove(backupId);
         });
     }
 
-    private boolean isAllowedWithPeerCopy(AttemptRun run, String backupId) {
-        return !run.answerIfClosed()
-                && !refuseInBothRegions(run, backupId, checkLocalCopy(backupId))
-                && !run.refuseIfPresent(mirror.getCopyQueue().checkNoCopyInProgress(backupId), null);
+    private @Nullable Refusal checkPeerCopy(String backupId, BackupReply.@Nullable CopyStatus peerCopy) {
+        if (peerCopy == null) {
+            return refuse(
+                    RefusalReason.PEER_UNREACHABLE,
+                    "{peer} did not confirm its copy of backup {backup}. Next: restore the link and repeat this command",
+                    backupId);
+        }
+        return peerCopy.kept()
+                ? null
+                : refuse(
+                        RefusalReason.NO_PEER_COPY,
+                        "{peer} has no complete copy of backup {backup}, or is deleting it. Next: custody backup list {group}",
+                        backupId);
     }
 
-    /** Like {@link AttemptRun#refuseIfPresent}, and reports a hold or a use to the peer's job, which may ask after it has ended. */
+    private boolean isAllowedInBothRegions(AttemptRun run, String backupId) {
+        return !run.answerIfClosed()
+                && !refuseInBothRegions(run, backupId, findObjection(backupId, parseJobId(run)))
+                && !run.refuseIfPresent(
+                        mirror.getCopyQueue().checkNoCopyInProgress(backupId, mirror.findPeerReport()), null);
+    }
+
+    /** The hold or restore for which either region has refused the job may have ended since. */
+    private @Nullable Refusal findObjection(String backupId, String jobRequestId) {
+        Refusal refusal = checkLocalCopy(backupId);
+        return refusal == null && new DeletionVote(jobRequestId, false).equals(findVote(backupId))
+                ? refuse(
+                        RefusalReason.BACKUP_IN_USE,
+                        "{local} has refused this deletion, because backup {backup} was held or being restored. Next: repeat this command with a new request ID",
+                        backupId)
+                : refusal;
+    }
+
+    /** Like {@link AttemptRun#refuseIfPresent}, and votes against the job if a hold or a use refuses it. */
     private boolean refuseInBothRegions(AttemptRun run, String backupId, @Nullable Refusal refusal) {
         if (refusal != null
                 && !run.attempt().dryRun()
                 && (refusal.reason() == RefusalReason.BACKUP_HELD || refusal.reason() == RefusalReason.BACKUP_IN_USE)) {
-            String jobId = parseJobId(run);
-            context.getRefusedDeletions().put(backupId, jobId);
-            context.getLoop()
-                    .schedule(
-                            PEER_DELETION_TIMEOUT,
-                            () -> context.getRefusedDeletions().remove(backupId, jobId));
+            logVote(backupId, new DeletionVote(parseJobId(run), false));
         }
         return run.refuseIfPresent(refusal, null);
+    }
+
+    private void logVote(String backupId, DeletionVote vote) {
+        voteMillisByBackupId.put(backupId, context.getLoop().getMonotonicMillis());
+        if (!vote.equals(findVote(backupId))) {
+            context.propose(new GroupCommand.SetDeletionVote(backupId, vote));
+        }
+    }
+
+    private @Nullable DeletionVote findVote(String backupId) {
+        return context.getProposed().getBackups().getDeletionVotes().get(backupId);
     }
 
     private static String parseJobId(AttemptRun run) {
@@ -108,7 +226,6 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
     }
 
     private @Nullable Refusal checkLocalCopy(String backupId) {
-        var rules = new ChangeRules(context);
         StoredBackup backup = context.getProposed().findBackup(backupId);
         return backup == null ? rules.checkBackupExists(backupId) : rules.checkBackupDeletion(backup);
     }
@@ -122,5 +239,9 @@ public record BackupDeletions(PrimaryContext context, GroupMirror mirror) {
                         RequestTable.formatBackupDeletion(backupId) + messageSuffix,
                         context.getProposed().getCustody().current().epoch()),
                 entry -> new GroupCommand.DeleteBackup(entry, backupId));
+    }
+
+    private Refusal refuse(RefusalReason reason, String template, String backupId) {
+        return context.getRules().refuse(reason, template.replace("{backup}", backupId));
     }
 }

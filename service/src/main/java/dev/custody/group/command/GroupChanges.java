@@ -5,8 +5,8 @@ import static java.util.function.UnaryOperator.identity;
 
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
-import dev.custody.group.backup.BackupDeletions;
 import dev.custody.group.backup.CloneSource;
+import dev.custody.group.backup.GroupBackups;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.BackupLosses;
@@ -20,6 +20,8 @@ import dev.custody.group.primary.StopResult;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupQuestion;
+import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.SnapshotChain;
@@ -47,6 +49,7 @@ public final class GroupChanges {
     private final GroupMirror mirror;
     private final ServerControl servers;
     private final CloneSource clones;
+    private final GroupBackups backups;
     private final UnmanagedClientCheck clientCheck;
     private int runningFinalPeerCheckCount;
 
@@ -55,12 +58,14 @@ public final class GroupChanges {
             GroupMirror mirror,
             ServerControl servers,
             CloneSource clones,
+            GroupBackups backups,
             UnmanagedClientCheck clientCheck) {
         this.context = context;
         this.rules = new ChangeRules(context);
         this.mirror = mirror;
         this.servers = servers;
         this.clones = clones;
+        this.backups = backups;
         this.clientCheck = clientCheck;
     }
 
@@ -87,10 +92,14 @@ public final class GroupChanges {
             case DELETE_GROUP, STOP_DRILL ->
                 deleteGroup(run, target.purge() || Names.isDrillName(context.getGroupName()));
             case START_DRILL -> clones.startDrill(run, target, force);
-            case HOLD_BACKUP -> setHold(run, getBackup(target), true, target.allCopies());
-            case UNHOLD_BACKUP -> setHold(run, getBackup(target), false, target.allCopies());
+            case HOLD_BACKUP -> holdBackup(run, getBackup(target).label(), target);
+            case UNHOLD_BACKUP ->
+                backups.getHolds().setHold(run, getBackup(target).label(), false, target.allCopies());
             case DELETE_BACKUP ->
-                runUnlessPeerReliesOnBackup(run, requireNonNull(backupId), () -> deleteBackup(run, backupId, target));
+                runUnlessPeerReliesOnBackup(
+                        run,
+                        requireNonNull(backupId),
+                        () -> backups.getDeletions().deleteBackup(run, backupId, target));
             case CREATE_BACKUP -> createRecoveryPoint(run, target);
             case KEEP_BRANCH -> keepBranch(run);
             case CLEAR_ATTACHMENTS -> clientCheck.clearAttachments(run);
@@ -186,44 +195,39 @@ public final class GroupChanges {
                 }));
     }
 
-    private void deleteBackup(AttemptRun run, String backupId, JobTarget target) {
-        var deletions = new BackupDeletions(context, mirror);
-        if (target.allCopies()) {
-            deletions.deleteWithPeerCopy(run, backupId);
-        } else {
-            deletions.deleteBackup(run, backupId, target.requirePeerCopy());
-        }
-    }
-
-    /** A hold or a restore that exists already makes the peer refuse its deletion. */
     private @Nullable Refusal checkBackup(JobAction action, String backupId) {
         Refusal refusal = rules.checkBackupExists(backupId);
-        if (refusal != null
-                || action == JobAction.DELETE_BACKUP
-                || !mirror.isPeerReachable()
-                || rules.checkBackupDeletion(
-                                requireNonNull(context.getProposed().findBackup(backupId)))
-                        != null) {
-            return refusal;
+        return refusal != null || action == JobAction.DELETE_BACKUP
+                ? refusal
+                : backups.getDeletions().checkNotBeingDeleted(backupId, action == JobAction.HOLD_BACKUP);
+    }
+
+    private void holdBackup(AttemptRun run, Backup label, JobTarget target) {
+        Long endMillis = target.findHoldEndMillis(context.getLoop().getWallClockMillis());
+        if (endMillis == null) {
+            backups.getHolds().setHold(run, label, true, target.allCopies());
+        } else {
+            backups.getHolds().lockBackup(run, label, endMillis);
         }
-        return rules.checkBackupNotBeingDeleted(backupId, action == JobAction.HOLD_BACKUP);
     }
 
     private void copyBackup(AttemptRun run, String backupId, @Nullable String restoreRequestId) {
-        // A dry run's result depends on the peer's present copy, space and limits.
-        Consumer<Runnable> waitForPeer = run.attempt().dryRun()
-                ? task -> runAfterPeerAnswer(mirror.getCopyQueue().requestCapacity(task))
-                : mirror::runAfterContactAttempt;
-        waitForPeer.accept(() -> {
+        Consumer<BackupReply.@Nullable CopyStatus> copy = peerCopy -> {
             if (isAllowed(run, () -> rules.checkBackupExists(backupId))
                     && (restoreRequestId == null
                             || isAllowed(
                                     run,
                                     () -> rules.checkBackupHasDisks(
                                             requireNonNull(context.getProposed().findBackup(backupId)))))) {
-                mirror.getCopyQueue().copyBackup(run, backupId, restoreRequestId, mirror.findPeerReport());
+                mirror.getCopyQueue().copyBackup(run, backupId, restoreRequestId, mirror.findPeerReport(), peerCopy);
             }
-        });
+        };
+        if (run.attempt().dryRun()) {
+            // The result depends on the peer's present copy, space and limits.
+            mirror.askPeer(new BackupQuestion.DescribeCopy(backupId), copy);
+        } else {
+            mirror.runAfterContactAttempt(() -> copy.accept(null));
+        }
     }
 
     private void createRecoveryPoint(AttemptRun run, JobTarget target) {
@@ -271,26 +275,6 @@ public final class GroupChanges {
                         null,
                         run.attempt().dryRun() ? null : backupId),
                 entry -> new GroupCommand.KeepBranch(entry, backupId, peerRegion, entry.timeMillis(), true, true));
-    }
-
-    private void setHold(AttemptRun run, StoredBackup backup, boolean held, boolean allCopies) {
-        String backupId = backup.label().id();
-        String unheldText = new BackupRetention(context).isDueToExpire(backup.label())
-                ? "not held; it has expired, and will now be deleted"
-                : "not held";
-        AttemptRun answeringRun =
-                allCopies && mirror.isPeerReachable() ? run.withAnswerAfter(this::runAfterPeerAnswer) : run;
-        answeringRun.finish(
-                createDone("backup %s is %s".formatted(backupId, held ? "held" : unheldText)),
-                entry -> new GroupCommand.SetHold(entry, backupId, held, allCopies));
-        if (!run.attempt().dryRun()) {
-            mirror.getCopyQueue().recordHoldChange();
-        }
-    }
-
-    /** The query carries all that has been proposed, and the peer commits its reaction before it answers. */
-    private void runAfterPeerAnswer(Runnable task) {
-        context.getLog().runAfterCommit(() -> mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, _ -> task.run()));
     }
 
     /** A drill exists in one region only, so its peer is not asked. */

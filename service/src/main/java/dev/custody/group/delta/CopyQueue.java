@@ -11,13 +11,13 @@ import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.SpaceOverhead;
-import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.state.BackupCopies;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StateSize;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.CopyCapacity;
 import dev.custody.mirror.CopyOffer;
@@ -32,7 +32,6 @@ import dev.custody.mirror.link.Precedence;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.LostRange;
-import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.storage.CorruptDataException;
@@ -76,11 +75,6 @@ public final class CopyQueue {
     /** A seal's copy waits for the job's other stand-downs. An offer is never withdrawn, which would discard its progress. */
     private boolean isOfferDeferred;
 
-    /** No hold has changed after this log index. A copy ends only when the peer has answered an offer from there on. */
-    private long holdLogIndex;
-
-    private int pendingDryRunCount;
-
     /** The peer's first report of no space for an operator's copy since {@link #stagedAddress} last changed. */
     private @Nullable Shortage shortage;
 
@@ -91,27 +85,21 @@ public final class CopyQueue {
         this.channel = channel;
         this.budget = budget;
         this.slot = new TransferSlot(transfers, channel, budget);
-        this.holdLogIndex = context.getProposed().getLogIndex();
-    }
-
-    /** Call it after a hold's entry is proposed. */
-    public void recordHoldChange() {
-        holdLogIndex = context.getProposed().getLogIndex();
     }
 
     /**
      * A deletion cannot recall the chunks that are in flight, and the peer would keep its branch of the backup's history
      * as a backup of its own.
      */
-    public @Nullable Refusal checkNoCopyInProgress(String backupId) {
+    public @Nullable Refusal checkNoCopyInProgress(String backupId, @Nullable PeerReport peerReport) {
+        List<UUID> formerBranchIds =
+                peerReport == null ? List.of() : peerReport.branch().formerBranchIds();
         GroupState state = context.getProposed();
         PeerRecord peer = state.getCustody().peer();
         boolean isInProgress = state.getCopies().listOutgoing(backupId).stream()
                 .anyMatch(copy -> !copy.isAutomatic()
                         || (copy.equals(findCurrentCopy()) && !isAutomaticCopyRefused)
-                        || !Collections.disjoint(
-                                copy.history().listSnapshotIds(),
-                                context.getPeerBackupUsage().formerBranchIds())
+                        || !Collections.disjoint(copy.history().listSnapshotIds(), formerBranchIds)
                         || (peer != null && copy.history().findSnapshot(peer.branchSnapshotId()) != null));
         return isInProgress
                 ? context.getRules()
@@ -122,31 +110,12 @@ public final class CopyQueue {
                 : null;
     }
 
-    /** Makes this side's reports ask for the peer's {@link CopyCapacity} until the returned task runs {@code dryRun}. */
-    public Runnable requestCapacity(Runnable dryRun) {
-        pendingDryRunCount++;
-        return () -> {
-            pendingDryRunCount--;
-            dryRun.run();
-        };
-    }
-
-    public boolean hasPendingDryRun() {
-        return pendingDryRunCount > 0;
-    }
-
-    /** Returns this side's capacity only if {@code peerReport} asks for it, because measuring it encodes the group's state. */
-    public @Nullable CopyCapacity findRequestedCapacity(@Nullable PeerReport peerReport) {
-        return peerReport != null && peerReport.branch().asksForCopyCapacity()
-                ? new CopyCapacity(
-                        context.getLog().getAvailableBytes(),
-                        new StateLimits(context).computeMaxIncomingSpecBytes(),
-                        context.listInSyncMembers().stream().map(NodeId::name).toList())
-                : null;
-    }
-
     public void copyBackup(
-            AttemptRun run, String backupId, @Nullable String restoreRequestId, @Nullable PeerReport peerReport) {
+            AttemptRun run,
+            String backupId,
+            @Nullable String restoreRequestId,
+            @Nullable PeerReport peerReport,
+            BackupReply.@Nullable CopyStatus peerCopy) {
         if (!run.refuseIfPresent(new ChangeRules(context).checkBackupCopy(channel.findReachablePeer() != null), null)) {
             long epoch = context.getProposed().getCustody().current().epoch();
             String message = "copying backup %s to %s"
@@ -155,7 +124,7 @@ public final class CopyQueue {
                     context.getProposed().getCopies().findHistory(backupId);
             if (run.attempt().dryRun()) {
                 GroupReply.Command reply =
-                        predictReply(backupId, peerReport, CommandResults.createDone(message, epoch));
+                        predictReply(backupId, peerReport, peerCopy, CommandResults.createDone(message, epoch));
                 context.publish(() -> run.respond().accept(reply));
             } else {
                 run.finish(
@@ -167,11 +136,15 @@ public final class CopyQueue {
     }
 
     /** A copy that the peer stores already is kept, with or without lost blocks. */
-    private GroupReply.Command predictReply(String backupId, @Nullable PeerReport peerReport, CommandResult success) {
-        if (peerReport != null && peerReport.keptBackupIds().contains(backupId)) {
+    private GroupReply.Command predictReply(
+            String backupId,
+            @Nullable PeerReport peerReport,
+            BackupReply.@Nullable CopyStatus peerCopy,
+            CommandResult success) {
+        if (peerCopy != null && peerCopy.kept()) {
             return new GroupReply.Command(success);
         }
-        boolean isDamagedInPeer = context.getPeerBackupUsage().damagedIds().contains(backupId);
+        boolean isDamagedInPeer = peerCopy != null && peerCopy.damaged();
         boolean hasLostBlocks = isDamagedInPeer
                 || !requireNonNull(context.getProposed().findBackup(backupId))
                         .label()
@@ -182,16 +155,16 @@ public final class CopyQueue {
         CommandResult result = hasLostBlocks
                 ? new CommandResult(Outcome.FAILED, RefusalReason.BLOCKS_LOST, message, success.epoch(), null, null)
                 : success;
-        return peerReport == null || isDamagedInPeer
+        return peerReport == null || peerCopy == null
                 ? new GroupReply.Command(result)
-                : checkCapacity(backupId, peerReport, result);
+                : checkCapacity(backupId, peerReport, peerCopy.capacity(), result);
     }
 
     /** The peer checks its limits only before a copy begins, and has already stored a part of one that has begun. */
-    private GroupReply.Command checkCapacity(String backupId, PeerReport peerReport, CommandResult result) {
+    private GroupReply.Command checkCapacity(
+            String backupId, PeerReport peerReport, @Nullable CopyCapacity capacity, CommandResult result) {
         GroupState state = context.getCommitted();
         StoredBackup backup = state.findBackup(backupId);
-        CopyCapacity capacity = peerReport.branch().copyCapacity();
         if (backup == null || capacity == null) {
             return new GroupReply.Command(result);
         }
@@ -488,7 +461,9 @@ public final class CopyQueue {
 
     private void completeCopy(BackupCopies.Outgoing copy, CopyProgress progress) {
         slot.completeTransfer();
-        if (progress.offerLogIndex() < holdLogIndex) {
+        Backup label = requireNonNull(context.getProposed().findBackup(copy.backupId()))
+                .label();
+        if (!progress.holdRecord().includesRecord(label.holdRecord())) {
             channel.verifyContact();
             return;
         }

@@ -23,11 +23,11 @@ import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.SnapshotChain.Staging;
 import dev.custody.model.Backup;
+import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ final class CopyTarget implements ChunkReceiver.Target {
     private final BranchBudget budget;
     private final BooleanSupplier canBranchGrow;
     private @Nullable CopyOffer offer;
-    private long offerLogIndex;
+
     private @Nullable State refusal;
 
     /** The copy that ends without its fork, for lack of space. */
@@ -59,9 +59,8 @@ final class CopyTarget implements ChunkReceiver.Target {
         this.lastContactMillis = context.getLoop().getMonotonicMillis();
     }
 
-    void handleOffer(@Nullable CopyOffer newOffer, long newOfferLogIndex) {
+    void handleOffer(@Nullable CopyOffer newOffer) {
         offer = newOffer;
-        offerLogIndex = newOfferLogIndex;
         refusal = newOffer == null ? null : acceptOffer(newOffer);
         if (newOffer == null && context.getProposed().getCopies().getIncoming() != null) {
             context.propose(new GroupCommand.DiscardIncomingCopy());
@@ -69,15 +68,6 @@ final class CopyTarget implements ChunkReceiver.Target {
         if (newOffer == null && context.getProposed().getCopies().hasArrivals()) {
             context.propose(new GroupCommand.ForgetArrivals());
         }
-    }
-
-    /** A job in this region has no row for a copy that was not complete at its submission. */
-    void inheritHolds(Map<String, Boolean> allCopiesHolds) {
-        allCopiesHolds.forEach((backupId, held) -> {
-            if (context.getProposed().getBackups().needsInheritedHold(backupId, held)) {
-                logInheritedHold(backupId, held);
-            }
-        });
     }
 
     /** Returns null without an offer, and until its acceptance has committed. */
@@ -92,29 +82,49 @@ final class CopyTarget implements ChunkReceiver.Target {
                     context.getCommitted().getCopies().findIncoming(CopyOffer.deriveForkCopyId(offer.copyId()));
             return fork == null
                     ? null
-                    : new CopyProgress(offer.copyId(), State.STAGING_FORK, fork.endAddress(), List.of(), offerLogIndex);
+                    : new CopyProgress(
+                            offer.copyId(),
+                            State.STAGING_FORK,
+                            fork.endAddress(),
+                            List.of(),
+                            offer.label().holdRecord());
         }
         if (stored != null) {
-            boolean isSettled =
-                    listReplacedBranches(context.getCommitted(), offer).isEmpty()
-                            && !lacksHoldChange(context.getCommitted(), offer)
-                            && findUnpinnedRestore(context.getCommitted(), offer) == null;
+            boolean isSettled = listReplacedBranches(context.getCommitted(), offer)
+                            .isEmpty()
+                    && stored.label().holdRecord().includesRecord(offer.label().holdRecord())
+                    && findUnpinnedRestore(context.getCommitted(), offer) == null;
             return isSettled
                     ? new CopyProgress(
-                            offer.copyId(), State.COMPLETE, 0, stored.label().lostRanges(), offerLogIndex)
+                            offer.copyId(),
+                            State.COMPLETE,
+                            0,
+                            stored.label().lostRanges(),
+                            offer.label().holdRecord())
                     : null;
         }
         if (hasArrived(context.getCommitted(), offer)) {
-            return new CopyProgress(offer.copyId(), State.DELETED, 0, List.of(), offerLogIndex);
+            return new CopyProgress(
+                    offer.copyId(), State.DELETED, 0, List.of(), offer.label().holdRecord());
         }
         BackupCopies.Incoming incoming = context.getCommitted().getCopies().findIncoming(offer.copyId());
         if (refusal != null) {
             long stagedAddress = incoming == null ? 0 : incoming.endAddress();
-            return new CopyProgress(offer.copyId(), refusal, stagedAddress, List.of(), offerLogIndex);
+            return new CopyProgress(
+                    offer.copyId(),
+                    refusal,
+                    stagedAddress,
+                    List.of(),
+                    offer.label().holdRecord());
         }
         return incoming == null
                 ? null
-                : new CopyProgress(offer.copyId(), State.STAGING, incoming.endAddress(), List.of(), offerLogIndex);
+                : new CopyProgress(
+                        offer.copyId(),
+                        State.STAGING,
+                        incoming.endAddress(),
+                        List.of(),
+                        offer.label().holdRecord());
     }
 
     void advance() {
@@ -164,16 +174,17 @@ final class CopyTarget implements ChunkReceiver.Target {
         List<LostRange> lostRanges =
                 BackupLosses.listLostRanges(layout, chunk.payload().blocks());
         CopyOffer finalOffer = chunk.completed() == null ? null : offer;
-        Boolean held =
+        HoldRecord holdRecord =
                 (finalOffer != null && finalOffer.copyId().equals(chunk.delta().targetId()))
-                        ? finalOffer.label().held()
+                        ? finalOffer.label().holdRecord()
                         : null;
         return new GroupCommand.StageCopyChunk(
                 chunk.endAddress(),
                 context.getLoop().getWallClockMillis(),
                 lostRanges.isEmpty() ? null : lostRanges,
-                held,
-                true);
+                null,
+                true,
+                holdRecord);
     }
 
     @Override
@@ -253,18 +264,11 @@ final class CopyTarget implements ChunkReceiver.Target {
         String backupId = current.label().id();
         listReplacedBranches(context.getProposed(), current)
                 .forEach(snapshotId -> context.propose(new GroupCommand.DiscardFormerBranch(snapshotId)));
-        if (lacksHoldChange(context.getProposed(), current)) {
-            logInheritedHold(backupId, current.label().held());
-        }
+        new BackupRetention(context).mergeHoldRecord(backupId, current.label().holdRecord());
         String restoreRequestId = findUnpinnedRestore(context.getProposed(), current);
         if (restoreRequestId != null) {
             new BackupRetention(context).pinForExpectedRestore(restoreRequestId, backupId);
         }
-    }
-
-    private void logInheritedHold(String backupId, boolean held) {
-        context.propose(
-                new GroupCommand.InheritHold(backupId, held, context.getLoop().getWallClockMillis()));
     }
 
     /** Only an operator's later copy, which has another ID, stores a deleted copy again. */
@@ -279,13 +283,6 @@ final class CopyTarget implements ChunkReceiver.Target {
                 .map(PeerBranch.Content::getSnapshotId)
                 .filter(current.historyIds()::contains)
                 .toList();
-    }
-
-    private static boolean lacksHoldChange(GroupState state, CopyOffer current) {
-        return hasArrived(state, current)
-                && state.getBackups()
-                        .needsInheritedHold(
-                                current.label().id(), current.label().held());
     }
 
     private static @Nullable String findUnpinnedRestore(GroupState state, CopyOffer current) {

@@ -62,9 +62,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         peerDivergedBytes = report.unmirroredBytes()
                 + (branch.findSnapshot() == null ? 0 : branch.estimateDataBytes(context.getLayers()));
         new StateLimits(context).recordPeerUsage(report.stateUsage());
-        context.setPeerBackupUsage(report.branch().resolveUsage());
-        copyTarget.handleOffer(report.branch().offer(), report.record().logIndex());
-        copyTarget.inheritHolds(report.branch().resolveUsage().allCopiesHolds());
+        copyTarget.handleOffer(report.branch().offer());
     }
 
     public @Nullable CopyProgress describeCopyProgress() {

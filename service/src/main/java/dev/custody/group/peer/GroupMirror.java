@@ -16,6 +16,8 @@ import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.mirror.BackupQuestion;
+import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.CustodyAnswer;
@@ -33,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's dealings with the peer region: exchanges custody records, routes deltas, and judges protection. */
@@ -121,14 +124,15 @@ public final class GroupMirror {
         return ticker.computeResumeMillis(nowMillis);
     }
 
-    public void handleMessage(String peerNode, MirrorMessage message) {
+    public void handleMessage(
+            String peerNode, MirrorMessage message, Function<BackupQuestion<?>, BackupReply> answerQuestion) {
         switch (message) {
             case CustodyQuery query -> {
                 observeQuery(peerNode, query.report());
-                if (query.confirmTerm()) {
+                if (query.confirmTerm() && query.question() == null) {
                     branch.handleFreshQuery();
                 }
-                responder.answerQuery(peerNode, query);
+                responder.answerQuery(peerNode, query, answerQuestion);
             }
             case CustodyAnswer answer -> handleAnswer(peerNode, answer);
             case MirrorMessage.QueryReceipt _ -> channel.recordQueryReceipt();
@@ -257,6 +261,11 @@ public final class GroupMirror {
         sender.closeTransfer();
         copyQueue.closeTransfer();
         receiver.stop();
+    }
+
+    /** Calls back with null if the peer does not answer within {@link #PEER_CHECK_TIMEOUT}. */
+    public <R extends BackupReply> void askPeer(BackupQuestion<R> question, Consumer<@Nullable R> callback) {
+        linkHandover.runUnlessHandedOver(() -> channel.askPeer(PEER_CHECK_TIMEOUT, question, callback));
     }
 
     public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {
@@ -488,7 +497,6 @@ public final class GroupMirror {
         if (answeredReport != null && answeredReport.protection() != report.protection()) {
             channel.verifyContact();
         }
-        verifyEndOfPeerDeletions();
     }
 
     private void handleAnswer(String peerNode, CustodyAnswer answer) {
@@ -506,20 +514,8 @@ public final class GroupMirror {
         }
         channel.measureQueryAgeMillis(answer).ifPresent(ageMillis -> {
             completeness.recordAnswer(report, ageMillis);
-            if (isCurrent) {
-                context.getPeerDeletions()
-                        .removeEndedDeletions(context.getLoop().getMonotonicMillis() - ageMillis);
-            }
         });
         channel.handleAnswer(answer);
-        verifyEndOfPeerDeletions();
-    }
-
-    private void verifyEndOfPeerDeletions() {
-        if (context.getPeerDeletions()
-                .hasDeletionOutside(context.getPeerBackupUsage().deletingIds())) {
-            channel.verifyContact();
-        }
     }
 
     /** An older report is a delayed one, unless the peer was restored from old media or replaced. */

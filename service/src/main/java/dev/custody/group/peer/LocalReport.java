@@ -2,12 +2,10 @@ package dev.custody.group.peer;
 
 import dev.custody.custody.CustodyRecord;
 import dev.custody.group.delta.DeltaReceiver;
-import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.GroupState;
-import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.CopyOffer;
@@ -46,7 +44,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
             @Nullable UUID offeredCopyId,
             @Nullable Backup offeredLabel,
             CopyProgress.@Nullable State incomingCopyState,
-            BackupUsage backupUsage) {}
+            List<UUID> formerBranchIds) {}
 
     Announcement buildAnnouncement() {
         GroupState state = context.getCommitted();
@@ -71,7 +69,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 offer == null ? null : offer.copyId(),
                 offer == null ? null : offer.label(),
                 progress == null ? null : progress.state(),
-                new BackupRetention(context).describeUsage());
+                state.getBranch().listFormerBranchIds());
     }
 
     PeerReport buildReport() {
@@ -100,15 +98,12 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 mirror.getSender().estimateDataBytes(Layers.EMPTY),
                 servers.listServersNotRunning(),
                 includesHosts && state.getCustody().current().isStandby() ? servers.describeHosts() : null,
-                context.listKeptBackupIds(),
                 new BranchReport(
                         receiver.canBranchGrow(state),
                         state.getCopies().listSealedSnapshotIds(),
                         mirror.getCopyQueue().buildOffer(),
                         receiver.describeCopyProgress(),
-                        new BackupRetention(context).describeUsage(),
-                        mirror.getCopyQueue().hasPendingDryRun(),
-                        mirror.getCopyQueue().findRequestedCapacity(mirror.findPeerReport())),
+                        state.getBranch().listFormerBranchIds()),
                 context.getLog().listEntryNodes(),
                 mirror.getSender().describeBacklog(SuspensionControl.computeMaxEndAgeMillis(state)),
                 mirror.getChannel().listStalledReplicas(),

@@ -2,6 +2,8 @@ package dev.custody.group.peer;
 
 import dev.custody.group.delta.DeltaSender;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.mirror.BackupQuestion;
+import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.MirrorMessage.CustodyAnswer;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.QueryReceipt;
@@ -9,7 +11,9 @@ import dev.custody.mirror.PeerReport;
 import dev.custody.transport.Network;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the peer's custody queries with a report of committed state. */
 final class QueryResponder {
@@ -31,7 +35,7 @@ final class QueryResponder {
         this.localReport = localReport;
     }
 
-    void answerQuery(String peerNode, CustodyQuery query) {
+    void answerQuery(String peerNode, CustodyQuery query, Function<BackupQuestion<?>, BackupReply> answerQuestion) {
         if (query.confirmTerm()) {
             if (query.queryId() == lastFreshQueryId && query.mayBelongToTakeover()) {
                 link.send(peerNode, new QueryReceipt(query.groupId()));
@@ -44,7 +48,8 @@ final class QueryResponder {
         if (unansweredQueryIds.size() == MAX_UNANSWERED_QUERY_COUNT || !unansweredQueryIds.add(query.queryId())) {
             return;
         }
-        sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, applyCount));
+        BackupReply reply = query.question() == null ? null : answerQuestion.apply(query.question());
+        sender.countData(query.countedForkId(), applyCount -> sendAnswer(peerNode, query, reply, applyCount));
     }
 
     /** A slow disk delays commits, but the lease shows that this side still has its quorum, so the peer sees no cut. */
@@ -58,11 +63,15 @@ final class QueryResponder {
         }
     }
 
-    private void sendAnswer(String peerNode, CustodyQuery query, UnaryOperator<PeerReport> applyCount) {
+    private void sendAnswer(
+            String peerNode, CustodyQuery query, @Nullable BackupReply reply, UnaryOperator<PeerReport> applyCount) {
         Runnable answer = () -> {
             unansweredQueryIds.remove(query.queryId());
             var message = new CustodyAnswer(
-                    query.groupId(), query.queryId(), applyCount.apply(localReport.buildReport(query.confirmTerm())));
+                    query.groupId(),
+                    query.queryId(),
+                    applyCount.apply(localReport.buildReport(query.confirmTerm())),
+                    reply);
             link.send(peerNode, message);
         };
         if (query.confirmTerm()) {

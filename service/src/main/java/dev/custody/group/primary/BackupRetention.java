@@ -5,15 +5,12 @@ import dev.custody.group.state.BackupCopies;
 import dev.custody.group.state.BackupTable;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
-import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.RequestTable;
 import dev.custody.group.state.StoredBackup;
-import dev.custody.mirror.BackupUsage;
 import dev.custody.model.Backup;
+import dev.custody.model.HoldRecord;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +62,11 @@ public record BackupRetention(PrimaryContext context) {
         GroupState state = context.getProposed();
         String backupId = label.id();
         return state.getBackups().getRetentionMillis(backupId) == 0
-                && label.withState(0, null, false).hasExpired(getNowMillis())
+                && label.hasExpired(getNowMillis())
                 && state.getBackups().listPins().stream()
                         .noneMatch(pin -> pin.backupId().equals(backupId))
                 && state.getCopies().listOutgoing(backupId).isEmpty()
-                && state.getCopies().findArrival(backupId) == null
-                && !context.getPeerBackupUsage().usedIds().contains(backupId);
+                && state.getCopies().findArrival(backupId) == null;
     }
 
     /** Returns the request ID of a restore in place, in either region, that needs this region's copy. */
@@ -87,35 +83,15 @@ public record BackupRetention(PrimaryContext context) {
                 .orElse(null);
     }
 
-    /** A hold or a use counts from its proposal, so that no deletion overtakes it. */
-    public BackupUsage describeUsage() {
-        GroupState state = context.getProposed();
-        BackupTable backups = state.getBackups();
-        return new BackupUsage(
-                Stream.of(context.getCommitted(), state)
-                        .flatMap(version -> version.listBackups().stream())
-                        .map(StoredBackup::label)
-                        .filter(Backup::held)
-                        .map(Backup::id)
-                        .distinct()
-                        .toList(),
-                Stream.concat(
-                                backups.listPins().stream()
-                                        .filter(this::isInEffect)
-                                        .map(BackupTable.Pin::backupId),
-                                backups.listClones().stream().map(BackupTable.Clone::getRetainedBackupId))
-                        .toList(),
-                List.copyOf(context.getAllCopiesDeletionIds()),
-                context.getCommitted().getBranch().listFormerBranches().stream()
-                        .map(PeerBranch.Content::getSnapshotId)
-                        .toList(),
-                context.getCommitted().getBackups().listAllCopiesHolds(),
-                context.getCommitted().listBackups().stream()
-                        .map(StoredBackup::label)
-                        .filter(label -> !label.lostRanges().isEmpty())
-                        .map(Backup::id)
-                        .toList(),
-                new TreeMap<>(context.getRefusedDeletions()));
+    /** Logs what {@code peerRecord} adds to the record of a backup that this region stores. */
+    public void mergeHoldRecord(String backupId, HoldRecord peerRecord) {
+        StoredBackup backup = context.getProposed().findBackup(backupId);
+        if (backup == null || backup.label().holdRecord().includesRecord(peerRecord)) {
+            return;
+        }
+        Backup merged = context.getProposed().getBackups().computeMergedLabel(backup.label(), peerRecord);
+        Boolean newHeld = merged.isHeldOrLocked() == backup.label().isHeldOrLocked() ? null : merged.isHeldOrLocked();
+        context.propose(new GroupCommand.MergeHoldRecord(backupId, peerRecord, newHeld, getNowMillis()));
     }
 
     private boolean isInEffect(BackupTable.Pin pin) {

@@ -8,12 +8,13 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
-import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.Backup;
+import dev.custody.model.HoldRecord;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** The preconditions of changes to a group or its backups, in the proposed state. A check returns null if they hold. */
@@ -241,13 +242,30 @@ public record ChangeRules(PrimaryContext context) {
                         "{local} and {peer} retain no common snapshot. Next: custody group show {group}");
     }
 
+    public @Nullable Refusal checkBackupNotLocked(Backup label) {
+        HoldRecord holdRecord = label.holdRecord();
+        return holdRecord.isLocked()
+                ? refuse(
+                        RefusalReason.BACKUP_HELD,
+                        "backup %s is held in {local} until %s at the earliest, and no request can end that hold"
+                                .formatted(label.id(), Instant.ofEpochSecond(holdRecord.lockEndMillis() / 1_000)))
+                : null;
+    }
+
     public @Nullable Refusal checkBackupDeletion(StoredBackup backup) {
         String backupId = backup.label().id();
+        if (backup.label().holdRecord().isLocked()) {
+            return checkBackupNotLocked(backup.label());
+        }
         if (backup.label().held()) {
             return refuse(
                     RefusalReason.BACKUP_HELD,
-                    "backup " + backupId + " is held. Next: custody backup unhold " + backupId);
+                    "backup " + backupId + " is held in {local}. Next: custody backup unhold " + backupId);
         }
+        return checkBackupUnused(backupId);
+    }
+
+    public @Nullable Refusal checkBackupUnused(String backupId) {
         String restoreRequestId = new BackupRetention(context).findRestoreRequestId(backupId);
         if (restoreRequestId != null) {
             return refuse(
@@ -263,68 +281,6 @@ public record ChangeRules(PrimaryContext context) {
                         "group %1$s is still being copied from backup %2$s. Next: custody group wait %1$s --for protected"
                                 .formatted(clone.groupName(), backupId)))
                 .orElse(null);
-    }
-
-    /** Checks that nothing protects the peer's copy of a backup that is to be deleted in both regions. {@code report} is the peer's fresh answer, or null. */
-    public @Nullable Refusal checkPeerBackupDeletion(String backupId, @Nullable PeerReport report) {
-        if (report == null) {
-            return refuse(
-                    RefusalReason.PEER_UNREACHABLE,
-                    "{peer} did not answer, and may hold a copy of backup " + backupId
-                            + ". Next: restore the link and repeat this command, or delete only the copies in {local} with --created-by REQUEST_ID --region {local}");
-        }
-        BackupUsage peerUsage = report.branch().resolveUsage();
-        if (peerUsage.heldIds().contains(backupId)) {
-            return refuse(
-                    RefusalReason.BACKUP_HELD,
-                    "backup " + backupId + " is held in {peer}. Next: custody backup unhold " + backupId);
-        }
-        return peerUsage.usedIds().contains(backupId)
-                ? refuse(
-                        RefusalReason.BACKUP_IN_USE,
-                        "a restore in {peer} needs backup " + backupId
-                                + ". Next: repeat this command after it has ended")
-                : null;
-    }
-
-    /** The hold or restore for which the peer has refused job {@code jobRequestId} may have ended since. */
-    public @Nullable Refusal checkDeletionNotRefusedByPeer(String backupId, String jobRequestId, PeerReport report) {
-        return jobRequestId.equals(
-                        report.branch().resolveUsage().refusedDeletions().get(backupId))
-                ? refuse(
-                        RefusalReason.BACKUP_IN_USE,
-                        "{peer} has refused this deletion, because backup " + backupId
-                                + " was held or being restored. Next: repeat this command with a new request ID")
-                : null;
-    }
-
-    /**
-     * The peer may already have deleted its copy, in the belief that nothing protects this one. A use that begins and ends during
-     * this region's own deletion could make only the peer refuse, whereas a hold lasts.
-     */
-    public @Nullable Refusal checkBackupNotBeingDeleted(String backupId, boolean isHold) {
-        return context.getPeerDeletions().containsBackup(backupId)
-                        || (!isHold && context.getAllCopiesDeletionIds().contains(backupId))
-                ? refuse(
-                        RefusalReason.UNKNOWN_BACKUP,
-                        "backup " + backupId + " is being deleted in both regions. Next: custody backup list {group}")
-                : null;
-    }
-
-    /** {@code report} is the peer's fresh answer, or null. */
-    public @Nullable Refusal checkPeerCopy(String backupId, @Nullable PeerReport report) {
-        if (report == null) {
-            return refuse(
-                    RefusalReason.PEER_UNREACHABLE,
-                    "{peer} did not confirm its copy of backup " + backupId
-                            + ". Next: restore the link and repeat this command");
-        }
-        return report.keptBackupIds().contains(backupId)
-                ? null
-                : refuse(
-                        RefusalReason.NO_PEER_COPY,
-                        "{peer} has no complete copy of backup " + backupId
-                                + ", or is deleting it. Next: custody backup list {group}");
     }
 
     /** Checks that a deletion can keep the disks as a backup. */

@@ -8,10 +8,7 @@ import dev.custody.group.rpc.DiskError;
 import dev.custody.group.state.CommandCodec;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
-import dev.custody.group.state.StoredBackup;
-import dev.custody.mirror.BackupUsage;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
-import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.NodeId;
@@ -24,10 +21,7 @@ import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.StateBudget;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +45,6 @@ public final class PrimaryContext {
     /** Separate from {@link #writeQueue}, whose first write may be waiting for a chunk of a clone's origin. */
     private final AdmissionQueue chunkQueue;
 
-    private final List<String> pendingDeletionIds = new ArrayList<>();
-    private final List<String> allCopiesDeletionIds = new ArrayList<>();
-    private final Map<String, String> refusedDeletions = new TreeMap<>();
-    private final PeerDeletions peerDeletions = new PeerDeletions();
-    private BackupUsage peerBackupUsage = BackupUsage.NONE;
     private boolean stopped;
 
     public PrimaryContext(
@@ -135,35 +124,6 @@ public final class PrimaryContext {
         return layers.markLostBlocks(log::isLostOnAllReplicas);
     }
 
-    /** Returns one backup ID for each deletion that awaits the peer's answer. Such a deletion ends with the term. */
-    public List<String> getPendingDeletionIds() {
-        return pendingDeletionIds;
-    }
-
-    /** Returns the list that is reported as {@link BackupUsage#deletingIds}. */
-    public List<String> getAllCopiesDeletionIds() {
-        return allCopiesDeletionIds;
-    }
-
-    /** Returns the map that is reported as {@link BackupUsage#refusedDeletions}. */
-    public Map<String, String> getRefusedDeletions() {
-        return refusedDeletions;
-    }
-
-    /** Returns that of the peer's last report in this term. */
-    public BackupUsage getPeerBackupUsage() {
-        return peerBackupUsage;
-    }
-
-    public void setPeerBackupUsage(BackupUsage usage) {
-        peerBackupUsage = usage;
-        peerDeletions.recordReport(usage.deletingIds(), getLoop().getMonotonicMillis());
-    }
-
-    public PeerDeletions getPeerDeletions() {
-        return peerDeletions;
-    }
-
     StateBudget getStateBudget() {
         return stateBudget;
     }
@@ -205,17 +165,6 @@ public final class PrimaryContext {
     public void proposeBulk(GroupCommand command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
         log.appendBulk(CommandCodec.encodeCommand(command), blocks, sharing);
         recordProposal(command, blocks);
-    }
-
-    /** Lists the backups on which a conditional deletion in the peer region may rely. */
-    public List<String> listKeptBackupIds() {
-        return getProposed().listBackups().stream()
-                .map(StoredBackup::label)
-                .filter(label -> label.lostRanges().isEmpty()
-                        && getCommitted().findBackup(label.id()) != null
-                        && !getPendingDeletionIds().contains(label.id()))
-                .map(Backup::id)
-                .toList();
     }
 
     private void recordProposal(GroupCommand command, @Nullable BlockBatch blocks) {

@@ -76,13 +76,13 @@ public record AuditedChange(
                                 "%s no longer retains its branch, which is now backup %s"
                                         .formatted(keep.peerRegion(), keep.backupId()));
             case GroupCommand.CreateRecoveryPoint point -> describeResult(point.request());
+            case GroupCommand.LockBackup lock -> describeResult(lock.request());
             case GroupCommand.SetHold hold -> describeResult(hold.request());
-            case GroupCommand.InheritHold hold ->
-                describeAutomaticChange(
-                        hold.held() ? "hold_backup" : "unhold_backup",
-                        hold.timeMillis(),
-                        "the copy of backup %s is %s, like its original"
-                                .formatted(hold.backupId(), hold.held() ? "held" : "not held"));
+            case GroupCommand.InheritHold hold -> describePeerHold(hold.backupId(), hold.held(), hold.timeMillis());
+            case GroupCommand.MergeHoldRecord merge ->
+                merge.newHeld() == null
+                        ? null
+                        : describePeerHold(merge.backupId(), merge.newHeld(), merge.timeMillis());
             case GroupCommand.StopInstances stop -> describeKills(stop.listKills(), stop.timeMillis());
             case GroupCommand.ClearUnguardedWriters clear ->
                 clear.request() == null ? null : describeResult(clear.request());
@@ -123,6 +123,10 @@ public record AuditedChange(
                     GroupCommand.ResetComparison _,
                     GroupCommand.RecordLostRanges _,
                     GroupCommand.RecordFork _,
+                    GroupCommand.ShareHold _,
+                    GroupCommand.ConfirmHoldRecords _,
+                    GroupCommand.SetDeletionVote _,
+                    GroupCommand.RecordCountdowns _,
                     GroupCommand.PinBackup _,
                     GroupCommand.UnpinBackup _,
                     GroupCommand.SetRetention _,
@@ -194,6 +198,13 @@ public record AuditedChange(
                 .collect(Collectors.joining(", ", ServerStopText.KILLED_PREFIX, ""));
         return new AuditedChange(
                 "kill_server", timeMillis, AuditEvent.AUTOMATIC_ACTOR, requestId, detail, AuditEvent.DONE);
+    }
+
+    private static AuditedChange describePeerHold(String backupId, boolean held, long timeMillis) {
+        return describeAutomaticChange(
+                held ? "hold_backup" : "unhold_backup",
+                timeMillis,
+                "backup %s is %s, after a request in the other region".formatted(backupId, held ? "held" : "not held"));
     }
 
     private static AuditedChange describeAutomaticChange(String action, long timeMillis, String detail) {

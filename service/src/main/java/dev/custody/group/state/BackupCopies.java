@@ -247,6 +247,9 @@ public final class BackupCopies {
                 arrivalsByBackupId.put(backup.label().id(), new Arrival(current.copyId()));
                 backups.inheritHoldFromPeer(backup.label().id());
             }
+            if (chunk.holdRecord() != null) {
+                backups.mergeHoldRecord(backup.label().id(), chunk.holdRecord());
+            }
             incoming = null;
         }
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
+import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import dev.custody.model.Stored;
@@ -12,9 +13,12 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A group's backups in one region, and the other groups that read from them. It is part of {@link GroupState}. */
@@ -52,12 +56,27 @@ public final class BackupTable {
 
     /** Where a backup's hold comes from, if not from a request for this copy alone. */
     private enum HoldSource {
-        /** The backup is a copy that no request has held or unheld in this region. */
+        /** The hold came with the copy, or from the peer's {@link HoldRecord}. */
         @Stored("PEER")
         PEER,
         @Stored("ALL_COPIES_REQUEST")
         ALL_COPIES_REQUEST
     }
+
+    /**
+     * This region's decision on a job that deletes a backup in both regions. While an accepting vote lasts, the peer may delete its
+     * copy, so nothing new may rely on this one. While a refusing one lasts, the job deletes neither.
+     */
+    public record DeletionVote(
+            @Stored("jobRequestId") String jobRequestId,
+            @Stored("accepted") boolean accepted) {}
+
+    @Stored("deletionVotesByBackupId")
+    private final Map<String, DeletionVote> deletionVotesByBackupId = new LinkedHashMap<>();
+
+    /** The backups whose {@link HoldRecord} the peer may lack. */
+    @Stored("unconfirmedHoldIds")
+    private final NavigableSet<String> unconfirmedHoldIds = new TreeSet<>();
 
     @Stored("holdSourcesByBackupId")
     private final Map<String, HoldSource> holdSourcesByBackupId = new LinkedHashMap<>();
@@ -117,20 +136,73 @@ public final class BackupTable {
                 backupId, Objects.requireNonNullElse(initialMillis, Long.MAX_VALUE));
     }
 
-    /** Returns whether the backup is a copy that inherits its hold from the peer, and its hold is not {@code held}. */
-    public boolean needsInheritedHold(String backupId, boolean held) {
-        return holdSourcesByBackupId.get(backupId) == HoldSource.PEER && isHeld(backupId) != held;
+    public Map<String, DeletionVote> getDeletionVotes() {
+        return deletionVotesByBackupId;
     }
 
-    /** Returns the hold of each backup whose last hold or unhold was for all its copies. */
-    public Map<String, Boolean> listAllCopiesHolds() {
-        Map<String, Boolean> holds = new TreeMap<>();
-        holdSourcesByBackupId.forEach((backupId, source) -> {
-            if (source == HoldSource.ALL_COPIES_REQUEST) {
-                holds.put(backupId, isHeld(backupId));
-            }
-        });
-        return holds;
+    public Map<String, HoldRecord> listUnconfirmedHoldRecords() {
+        Map<String, HoldRecord> records = new TreeMap<>();
+        unconfirmedHoldIds.forEach(backupId -> records.put(
+                backupId, requireNonNull(backups.get(backupId)).label().holdRecord()));
+        return records;
+    }
+
+    public boolean wasLastHoldRequestForAllCopies(String backupId) {
+        return holdSourcesByBackupId.get(backupId) == HoldSource.ALL_COPIES_REQUEST;
+    }
+
+    /** A copy follows each hold or unhold that is new to it, except that it keeps a hold that was requested for it alone. */
+    public Backup computeMergedLabel(Backup label, HoldRecord peerRecord) {
+        HoldRecord known = label.holdRecord();
+        HoldRecord merged = known.mergeWith(peerRecord);
+        boolean followsRecord = !merged.versions().equals(known.versions()) && !hasOwnHold(label);
+        return label.withHolds(followsRecord ? merged.hasUnreleasedHold() : label.held(), merged);
+    }
+
+    void mergeHoldRecord(String backupId, HoldRecord peerRecord) {
+        StoredBackup backup = requireNonNull(backups.get(backupId));
+        backups.put(backupId, backup.withLabel(computeMergedLabel(backup.label(), peerRecord)));
+        if (!hasOwnHold(backup.label())) {
+            inheritHoldFromPeer(backupId);
+        }
+    }
+
+    /** Call it when the peer has lost state. */
+    void resendHoldRecords() {
+        backups.values().stream()
+                .map(StoredBackup::label)
+                .filter(label -> !label.holdRecord().equals(HoldRecord.NONE))
+                .forEach(label -> unconfirmedHoldIds.add(label.id()));
+    }
+
+    private boolean hasOwnHold(Backup label) {
+        return label.held() && !holdSourcesByBackupId.containsKey(label.id());
+    }
+
+    private void changeHoldRecord(String backupId, UnaryOperator<HoldRecord> change) {
+        backups.computeIfPresent(
+                backupId,
+                (_, backup) -> backup.withLabel(backup.label()
+                        .withHolds(
+                                backup.label().held(),
+                                change.apply(backup.label().holdRecord()))));
+    }
+
+    private void shareHoldRecord(String backupId, HoldRecord holdRecord) {
+        changeHoldRecord(backupId, _ -> holdRecord);
+        unconfirmedHoldIds.add(backupId);
+    }
+
+    private void applyHoldRequest(GroupCommand.SetHold hold) {
+        setHold(hold.backupId(), hold.held());
+        if (hold.allCopies()) {
+            holdSourcesByBackupId.put(hold.backupId(), HoldSource.ALL_COPIES_REQUEST);
+        } else {
+            holdSourcesByBackupId.remove(hold.backupId());
+        }
+        if (hold.holdRecord() != null) {
+            shareHoldRecord(hold.backupId(), hold.holdRecord());
+        }
     }
 
     void inheritHoldFromPeer(String backupId) {
@@ -177,14 +249,27 @@ public final class BackupTable {
                 recordCloneCreation(request.requestId(), request.hasActed());
             }
             case GroupCommand.EndClone(String requestId) -> removeClone(requestId);
-            case GroupCommand.SetHold(RequestTable.Entry request, String backupId, boolean held, boolean allCopies) -> {
+            case GroupCommand.SetHold hold -> {
+                requests.putEntry(hold.request());
+                applyHoldRequest(hold);
+            }
+            case GroupCommand.LockBackup(RequestTable.Entry request, String backupId, HoldRecord holdRecord) -> {
                 requests.putEntry(request);
-                setHold(backupId, held);
-                if (allCopies) {
-                    holdSourcesByBackupId.put(backupId, HoldSource.ALL_COPIES_REQUEST);
-                } else {
-                    holdSourcesByBackupId.remove(backupId);
-                }
+                shareHoldRecord(backupId, holdRecord);
+            }
+            case GroupCommand.MergeHoldRecord merge -> mergeHoldRecord(merge.backupId(), merge.holdRecord());
+            case GroupCommand.ShareHold(String backupId, HoldRecord holdRecord) ->
+                shareHoldRecord(backupId, holdRecord);
+            case GroupCommand.ConfirmHoldRecords(List<String> backupIds) ->
+                backupIds.forEach(unconfirmedHoldIds::remove);
+            case GroupCommand.SetDeletionVote change ->
+                deletionVotesByBackupId.compute(change.backupId(), (_, _) -> change.vote());
+            case GroupCommand.RecordCountdowns countdowns -> {
+                retentionMillisByBackupId.putAll(countdowns.retentionMillis());
+                countdowns
+                        .lockMillis()
+                        .forEach((backupId, millis) ->
+                                changeHoldRecord(backupId, holdRecord -> holdRecord.withLockRemainingMillis(millis)));
             }
             case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
                 requests.putEntry(request);
@@ -212,14 +297,12 @@ public final class BackupTable {
         backups.computeIfPresent(backupId, (_, backup) -> backup.withHold(held));
     }
 
-    private boolean isHeld(String backupId) {
-        return requireNonNull(backups.get(backupId)).label().held();
-    }
-
     private void removeBackup(String backupId) {
         holdSourcesByBackupId.remove(backupId);
         backups.remove(backupId);
         retentionMillisByBackupId.remove(backupId);
+        unconfirmedHoldIds.remove(backupId);
+        deletionVotesByBackupId.remove(backupId);
     }
 
     private void recordCloneCreation(String requestId, boolean created) {

@@ -8,6 +8,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
@@ -239,17 +240,18 @@ public sealed interface GroupCommand {
             @Stored("automatic") boolean automatic)
             implements CopyCommand {}
 
-    /** {@code recordsArrival} is false only in the entries of releases before 0.3.0. */
+    /** {@code recordsArrival} is false only in the entries of releases before 0.3.0. Releases before 0.4.0 logged {@code held} in place of {@code holdRecord}. */
     @Stored("StageCopyChunk")
     record StageCopyChunk(
             @Stored("endAddress") long endAddress,
             @Stored("timeMillis") long timeMillis,
             @Stored("lostRanges") @Nullable List<LostRange> lostRanges,
             @Stored("held") @Nullable Boolean held,
-            @Stored("recordsArrival") boolean recordsArrival)
+            @Stored("recordsArrival") boolean recordsArrival,
+            @Stored("holdRecord") @Nullable HoldRecord holdRecord)
             implements CopyCommand {}
 
-    /** Gives a copy that has arrived the hold that its original has now. */
+    /** Releases before 0.4.0 logged this in place of {@link MergeHoldRecord}. */
     @Stored("InheritHold")
     record InheritHold(
             @Stored("backupId") String backupId,
@@ -268,12 +270,21 @@ public sealed interface GroupCommand {
             @Stored("request") RequestTable.Entry request,
             @Stored("paused") boolean paused) implements GroupCommand {}
 
+    /** {@code holdRecord} is null if the change applies to this copy alone, and in the entries of releases before 0.4.0. */
     @Stored("SetHold")
     record SetHold(
             @Stored("request") RequestTable.Entry request,
             @Stored("backupId") String backupId,
             @Stored("held") boolean held,
-            @Stored("allCopies") boolean allCopies)
+            @Stored("allCopies") boolean allCopies,
+            @Stored("holdRecord") @Nullable HoldRecord holdRecord)
+            implements BackupCommand {}
+
+    @Stored("LockBackup")
+    record LockBackup(
+            @Stored("request") RequestTable.Entry request,
+            @Stored("backupId") String backupId,
+            @Stored("holdRecord") HoldRecord holdRecord)
             implements BackupCommand {}
 
     @Stored("DeleteBackup")
@@ -479,6 +490,37 @@ public sealed interface GroupCommand {
 
     @Stored("UnpinBackup")
     record UnpinBackup(@Stored("requestId") String requestId) implements BackupCommand {}
+
+    /** {@code newHeld} is for the audit trail: null unless the merge holds, locks or releases this region's copy. */
+    @Stored("MergeHoldRecord")
+    record MergeHoldRecord(
+            @Stored("backupId") String backupId,
+            @Stored("holdRecord") HoldRecord holdRecord,
+            @Stored("newHeld") @Nullable Boolean newHeld,
+            @Stored("timeMillis") long timeMillis)
+            implements BackupCommand {}
+
+    /** Converts a hold that an earlier release has not passed to the peer for certain. */
+    @Stored("ShareHold")
+    record ShareHold(
+            @Stored("backupId") String backupId,
+            @Stored("holdRecord") HoldRecord holdRecord) implements BackupCommand {}
+
+    /** The peer has merged the present records of these backups. */
+    @Stored("ConfirmHoldRecords")
+    record ConfirmHoldRecords(@Stored("backupIds") List<String> backupIds) implements BackupCommand {}
+
+    @Stored("SetDeletionVote")
+    record SetDeletionVote(
+            @Stored("backupId") String backupId,
+            @Stored("vote") BackupTable.@Nullable DeletionVote vote) implements BackupCommand {}
+
+    /** Sets the remaining times that primaries count on their monotonic clocks, by backup ID. */
+    @Stored("RecordCountdowns")
+    record RecordCountdowns(
+            @Stored("retentionMillis") Map<String, Long> retentionMillis,
+            @Stored("lockMillis") Map<String, Long> lockMillis)
+            implements BackupCommand {}
 
     /** See {@link BackupTable#getRetentionMillis}. */
     @Stored("SetRetention")

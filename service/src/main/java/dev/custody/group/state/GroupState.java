@@ -540,6 +540,7 @@ public final class GroupState {
             case GroupCommand.ObservePeer observation -> {
                 if (observation.isRolledBack()) {
                     custody = custody.raiseEpochFloor();
+                    backups.resendHoldRecords();
                 }
                 custody = beginTransition(editor).applyPeerRecord(observation.peer());
             }

@@ -142,6 +142,10 @@ public final class PeerBranch {
         return List.copyOf(formerBranches);
     }
 
+    public List<UUID> listFormerBranchIds() {
+        return formerBranches.stream().map(Content::getSnapshotId).toList();
+    }
+
     /** Lists the open branch's content, if any, and then that of the former branches. */
     public List<Content> listContents() {
         return Stream.concat(Stream.ofNullable(findContent()), formerBranches.stream())

@@ -9,6 +9,7 @@ import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
@@ -66,7 +67,8 @@ public record StoredBackup(
                 Backup.ChangeList.EXACT,
                 order.tracksDeletion(),
                 null,
-                order.retentionMillis());
+                order.retentionMillis(),
+                HoldRecord.NONE);
         List<String> forkDiskNames = fork.snapshot().findOtherDiskOrder(layout);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId(), forkDiskNames);
     }
@@ -139,7 +141,8 @@ public record StoredBackup(
                 Backup.ChangeList.EXACT,
                 keep.tracksDeletion(),
                 keep.keepsFork() ? fork.snapshot().describeAsFork() : null,
-                null);
+                null,
+                HoldRecord.NONE);
         return new StoredBackup(
                 label, layout, newest.layerId(), fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
     }
@@ -248,10 +251,10 @@ public record StoredBackup(
     }
 
     StoredBackup withHold(boolean held) {
-        return withLabel(label.withState(label.divergedBytes(), label.differingBytes(), held));
+        return withLabel(label.withHolds(held, label.holdRecord()));
     }
 
-    private StoredBackup withLabel(Backup newLabel) {
+    StoredBackup withLabel(Backup newLabel) {
         return new StoredBackup(newLabel, layout, layerId, forkLayerId, forkDiskNames);
     }
 }

@@ -235,6 +235,7 @@ final class HistoryBuilder {
                 Map.of(),
                 false,
                 Backup.ChangeList.EXACT,
+                null,
                 null);
     }
 

@@ -1,0 +1,42 @@
+package dev.custody.group.backup;
+
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.mirror.BackupQuestion;
+import dev.custody.mirror.BackupReply;
+
+/** The parts of a primary that decide how long its backups stay. It routes the peer's questions and time to them. */
+public final class GroupBackups {
+    private final BackupHolds holds;
+    private final BackupDeletions deletions;
+    private final BackupExpiry expiry;
+
+    public GroupBackups(PrimaryContext context, GroupMirror mirror) {
+        holds = new BackupHolds(context, mirror);
+        deletions = new BackupDeletions(context, mirror);
+        expiry = new BackupExpiry(context, mirror);
+    }
+
+    public BackupHolds getHolds() {
+        return holds;
+    }
+
+    public BackupDeletions getDeletions() {
+        return deletions;
+    }
+
+    /** The reply describes the proposed state. */
+    public BackupReply answerQuestion(BackupQuestion<?> question) {
+        return switch (question) {
+            case BackupQuestion.MergeHolds merge -> holds.mergeRecords(merge);
+            case BackupQuestion.VoteOnDeletion vote -> deletions.voteOnDeletion(vote);
+            case BackupQuestion.DescribeCopy(String backupId) -> deletions.describeCopy(backupId);
+        };
+    }
+
+    public void advance(long nowMillis) {
+        holds.advance();
+        deletions.removeExpiredVotes(nowMillis);
+        expiry.advance(nowMillis);
+    }
+}

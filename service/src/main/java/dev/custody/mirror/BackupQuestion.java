@@ -1,0 +1,40 @@
+package dev.custody.mirror;
+
+import dev.custody.model.HoldRecord;
+import dev.custody.model.Wire;
+import java.util.Map;
+
+/** A call to the group's primary in the peer region, with reply type {@code R}. It travels in a custody query, and is safe to repeat. */
+public sealed interface BackupQuestion<R extends BackupReply> {
+    Class<R> getReplyType();
+
+    /** The receiver merges the records of the backups that it stores. A copy's offer carries the record of any other. */
+    @Wire(1)
+    record MergeHolds(@Wire(1) Map<String, HoldRecord> recordsByBackupId)
+            implements BackupQuestion<BackupReply.HoldsMerged> {
+        @Override
+        public Class<BackupReply.HoldsMerged> getReplyType() {
+            return BackupReply.HoldsMerged.class;
+        }
+    }
+
+    /** Asks whether the job may delete the backup in both regions. Unless it is a dry run, the receiver logs its vote. */
+    @Wire(2)
+    record VoteOnDeletion(
+            @Wire(1) String backupId,
+            @Wire(2) String jobRequestId,
+            @Wire(3) boolean dryRun) implements BackupQuestion<BackupReply.Vote> {
+        @Override
+        public Class<BackupReply.Vote> getReplyType() {
+            return BackupReply.Vote.class;
+        }
+    }
+
+    @Wire(3)
+    record DescribeCopy(@Wire(1) String backupId) implements BackupQuestion<BackupReply.CopyStatus> {
+        @Override
+        public Class<BackupReply.CopyStatus> getReplyType() {
+            return BackupReply.CopyStatus.class;
+        }
+    }
+}
