@@ -6,6 +6,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.CustodyAnswer;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -19,6 +20,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReseedTest {
+
     private final PairFixture pair = new PairFixture();
 
     @Test
@@ -169,5 +171,26 @@ class ReseedTest {
     private CommandResult deleteBackup(String backupId) {
         return pair.south.runJob(
                 PairFixture.GROUP_NAME, JobAction.DELETE_BACKUP, false, JobTarget.selectBackup(backupId));
+    }
+
+    /** Without a fresh answer after the check, the region could not tell that its peer has dropped the snapshot only after mirroring it. */
+    @Test
+    void keepsNoBranchAsABackupIfLaterQueriesAreLost() {
+        var split = new SplitFixture(1, true);
+        split.mirrorBranches();
+        split.pair.link.setDropFilter(message -> message instanceof CustodyQuery query
+                && query.confirmTerm()
+                && (query.report().record().atFork()
+                        || query.report().record().custody().isStandby()));
+
+        BackupFixture.completeJob(split.north, JobAction.RESEED, JobTarget.NONE);
+        split.southDisk.writeRandomRanges(1);
+        split.pair.awaitMirrored(split.south, PairFixture.GROUP_NAME);
+        split.pair.link.setDropFilter(_ -> false);
+        split.pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        assertThat(split.north.awaitDetail(PairFixture.GROUP_NAME).backups())
+                .extracting(Backup::cause)
+                .containsExactly(Backup.Cause.STAND_DOWN);
     }
 }

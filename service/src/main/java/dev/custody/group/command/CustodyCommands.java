@@ -280,6 +280,12 @@ public final class CustodyCommands {
         CommandResult result = attempt.dryRun()
                 ? new CommandResult(Outcome.DONE, null, message, demotion.peerEpoch(), peerTakeoverId, null)
                 : new CommandResult(Outcome.RUNNING, null, message, epoch, peerTakeoverId, demotion.backupId());
+        // A reseed adopts nothing. By the time of another answer, the peer may have mirrored and dropped the snapshot.
+        if (request.reseed()
+                && !attempt.dryRun()
+                && context.getProposed().getBranch().isListedIn(peer.snapshotIds())) {
+            context.propose(new GroupCommand.DiscardBranch());
+        }
         run.finish(
                 result,
                 entry -> new GroupCommand.BeginStandDown(entry, demotion, size.deltaBytes(), size.adoptsBranch()));
