@@ -110,6 +110,13 @@ public final class GroupRecovery {
 
     /** Lists the nodes whose reports {@link #planRecovery} can use. */
     public List<String> listSurveyedNodes() {
+        // Until a recovery has two members in sync, a node that the placement has forgotten may hold the accepted log.
+        return recovery.acceptedPosition() == null
+                ? listKnownHolders()
+                : listRemaining(Stream.concat(listKnownHolders().stream(), storageNodes.stream()));
+    }
+
+    private List<String> listKnownHolders() {
         return listRemaining(Stream.concat(listRequiredNodes(true).stream(), recovery.keptTerms().keySet().stream()));
     }
 
@@ -169,6 +176,9 @@ public final class GroupRecovery {
         List<CopyReport> copies = listSurveyedNodes().stream()
                 .filter(reports::containsKey)
                 .map(reports::get)
+                .filter(copy -> listKnownHolders().contains(copy.node().name())
+                        || (copy.log().lastIndex() > 0
+                                && copy.log().getLastPosition().equals(recovery.acceptedPosition())))
                 .toList();
         if (copies.isEmpty()) {
             return new Plan.Refused("group %s has no replica outside %s: place it on another node first"

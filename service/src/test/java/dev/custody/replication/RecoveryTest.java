@@ -17,6 +17,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What {@code region recover}, {@code group recover} and old media do to copies that they pass over. */
 class RecoveryTest extends GroupFixture {
     @Test
+    void secondRecoveryUsesAcceptedLogOnNodeThatPlacementHasForgotten() {
+        List<Placement> catalogBackup = region.getCatalog().listPlacements();
+        cutPower("n2", "n3");
+        startNodes("n3");
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n3", "n5"));
+        region.waitForConvergence();
+        region.commitWrites(groupId, 4);
+        cutPower("n1", "n3", "n4", "n5");
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        region.getCatalog().recoverRegion(catalogBackup);
+        region.getFabric()
+                .setDropFilter(message -> message instanceof ReplicationMessage.ReplicationBatch batch
+                        && batch.messages().stream().anyMatch(ReplicationMessage.PrimaryMessage.class::isInstance));
+        startNodes("n1", "n2", "n3", "n4", "n5");
+        region.waitUntil("the comparison ends", () -> getPlacement().recovery().acceptedPosition() != null);
+        cutPower("n1");
+        region.getFabric().setDropFilter(_ -> false);
+
+        recoverGroup(Set.of("n1"), true);
+
+        region.getCatalog().setReplicas(groupId, List.of("n2", "n3", "n4"));
+        assertGroupConvergesWith(7);
+    }
+
+    @Test
     void rebuildsReturningNodeWhoseTermsTheCatalogHasForgotten() {
         InMemoryVolume backup = region.getNode("n1").getVolume().copy();
         List<Placement> catalogBackup = region.getCatalog().listPlacements();
