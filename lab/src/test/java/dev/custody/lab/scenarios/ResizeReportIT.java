@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.api.model.BackupView;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.nbd.NbdClient;
+import dev.custody.model.JobAction;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,8 @@ class ResizeReportIT {
         growAndFillDisks(NORTH, 2);
         scenario.restartRegions(REGIONS);
         scenario.waitUntilMirrored(NORTH, GROUP_NAMES);
+        // The writer has stopped, but the crash may have preceded the commit of its DISC.
+        scenario.runUntilDone(NORTH, JobAction.CLEAR_ATTACHMENTS, GROUP_NAMES, false);
         scenario.takeOver(SOUTH, List.of(group));
         group.assertIdenticalRegions(NORTH);
         assertSize(SOUTH, GROUP_NAME, 2);
