@@ -34,6 +34,9 @@ Only the chosen design was built. The others were rejected by reasoning.
 
 `WriteCreditOracle` checks in every simulated run that no data is sent twice under one grant. `FairShareTest` checks shares and latency.
 
+On a local cluster, 24 groups of one shard wrote 48 MiB each with `fio --verify`, while two nodes were paused for 13 s and one of them was then killed (one run).
+17 writes were spilled. All 1,152 MiB were verified within 7 s of the resumption, and no file remained.
+
 | Earlier test | Now |
 |---|---|
 | `HeldGroupsTest`, expected to fail | Passes unchanged |
@@ -41,6 +44,17 @@ Only the chosen design was built. The others were rejected by reasoning.
 | `WriteBudgetTest` | `FairShareTest.servesTheLargestWriteBesideManyStalledGroupsAndThenCompletesTheirs`, on real primaries, with 12 stalled groups in place of 100 accounts |
 | `QueuedWritesTest` | Counts transmissions until all writes have ended, since most now wait unsent. Its limit of 3 s for the last writes measured the simulated disk (12 to 40 MiB/s) and pacing, and failed for 7 of 16 seeds before this change. It now allows the primary 200 ms in all without a write |
 | `ReadQueueTest` | `ReadCreditsTest`. A read of a live disk is no longer refused after 5 s |
+
+## Cost
+
+Measured with `bench write` on an idle 32-core machine, in three alternating runs. The new build includes the traffic classes and other changes.
+
+| | 0.3.0 | With credit |
+|---|---|---|
+| Random 4 KiB writes, thousands per second | 40.5, 32.8, 46.1 | 45.8, 43.1, 45.4 |
+| CPU per such write, µs | 180, 142, 133 | 140, 142, 139 |
+| Median at depth 1, ms | 1.07, 0.99, 1.14 | 1.00, 0.90, 1.01 |
+| Sequential, MB/s | 111, 114, 107 | 119, 184, 114 |
 
 ## Limits
 

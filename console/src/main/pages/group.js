@@ -196,6 +196,8 @@ function DefinitionCard({ group, spec }) {
           Lag: formatDuration(group.lagSeconds),
           'Split mirroring': spec.split_mirroring ? 'On' : 'Off',
           Priority: spec.priority,
+          'IOPS limit': spec.limits?.iops ?? 'None',
+          'Bandwidth limit': spec.limits?.bandwidth_bytes ? `${formatBytes(spec.limits.bandwidth_bytes)}/s` : 'None',
           'Automatic takeover': spec.auto_takeover_millis
             ? `After ${formatDuration(spec.auto_takeover_millis / 1000)}`
             : 'Off',

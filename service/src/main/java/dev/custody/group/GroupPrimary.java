@@ -21,6 +21,7 @@ import dev.custody.group.command.UnmanagedClientCheck;
 import dev.custody.group.delta.StallDetector;
 import dev.custody.group.io.DiskReader;
 import dev.custody.group.io.DiskWriter;
+import dev.custody.group.io.RateLimiter;
 import dev.custody.group.io.ReadCredits;
 import dev.custody.group.io.UncommittedWrites;
 import dev.custody.group.io.WriteCredits;
@@ -70,6 +71,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final DiskReader reader;
     private final DiskWriter writer;
     private final WriterRegistration registration;
+    private final RateLimiter rateLimiter;
     private final WriteCredits writeCredits;
     private final UncommittedWrites uncommittedWrites;
     private final GroupMirror mirror;
@@ -138,8 +140,10 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
         this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
-        this.writeCredits = new WriteCredits(context, lag, shard.context().regionNetwork(), shard.writeMemory());
-        this.writer = new DiskWriter(context, lag, cloneRequests, writeCredits, uncommittedWrites);
+        this.rateLimiter = new RateLimiter(context);
+        this.writeCredits =
+                new WriteCredits(context, lag, rateLimiter, shard.context().regionNetwork(), shard.writeMemory());
+        this.writer = new DiskWriter(context, lag, cloneRequests, rateLimiter, writeCredits, uncommittedWrites);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
         this.backups = new GroupBackups(context, mirror);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
@@ -202,14 +206,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 finish.accept(new GroupMessage.Response(header.groupId(), header.callId(), reply));
             }
         };
-        if (call.request() instanceof GroupRequest.Read read && isLargeRead(read)) {
-            context.getLog().runUnderLease(() -> {
-                if (mayReadOrigin(read)) {
-                    queueCloneRead(caller, read, respond, retryLater);
-                } else {
-                    queueLocalRead(caller, read, respond, retryLater);
-                }
-            });
+        if (call.request() instanceof GroupRequest.Read read) {
+            rateLimiter.submitRead(read, () -> startRead(caller, read, respond, retryLater));
         } else {
             cloneRequests.handleRequest(call.request(), startWaiter.wrapResponder(call.request(), respond), retryLater);
         }
@@ -226,6 +224,20 @@ final class GroupPrimary implements PrimaryTicker.Primary {
 
     private static boolean isLargeRead(GroupRequest<?> request) {
         return request instanceof GroupRequest.Read read && read.length() > MAX_SMALL_READ_BYTES;
+    }
+
+    private void startRead(NodeId caller, GroupRequest.Read read, Consumer<GroupReply> respond, Runnable retryLater) {
+        if (!isLargeRead(read)) {
+            cloneRequests.handleRequest(read, respond, retryLater);
+            return;
+        }
+        context.getLog().runUnderLease(() -> {
+            if (mayReadOrigin(read)) {
+                queueCloneRead(caller, read, respond, retryLater);
+            } else {
+                queueLocalRead(caller, read, respond, retryLater);
+            }
+        });
     }
 
     private boolean mayReadOrigin(GroupRequest.Read read) {

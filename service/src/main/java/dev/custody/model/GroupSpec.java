@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param autoTakeoverMillis the peer's silence after which the standby takes over. It saves the operator's reaction
  *     time, and is null by default because every link cut then splits the group (journal/automatic-takeover.md).
  * @param splitMirroring whether the sides of a split mirror into peer branches; absent, and so true, in data of 0.1.0
+ * @param limits null if the group has none
  */
 public record GroupSpec(
         @Wire(1) @Stored("name") String name,
@@ -20,7 +21,8 @@ public record GroupSpec(
         @Wire(5) @Stored("labels") Map<String, String> labels,
         @Wire(6) @Stored("servers") List<ServerSpec> servers,
         @Wire(7) @Stored("autoTakeoverMillis") @Nullable Long autoTakeoverMillis,
-        @Wire(8) @Stored("splitMirroring") Boolean splitMirroring) {
+        @Wire(8) @Stored("splitMirroring") Boolean splitMirroring,
+        @Wire(20) @Stored("limits") @Nullable Limits limits) {
 
     public GroupSpec {
         splitMirroring = Objects.requireNonNullElse(splitMirroring, true);
@@ -35,6 +37,24 @@ public record GroupSpec(
             List<ServerSpec> servers) {
         this(name, priority, rpoMillis, rpoPolicy, labels, servers, null, true);
     }
+
+    public GroupSpec(
+            String name,
+            int priority,
+            long rpoMillis,
+            RpoPolicy rpoPolicy,
+            Map<String, String> labels,
+            List<ServerSpec> servers,
+            @Nullable Long autoTakeoverMillis,
+            Boolean splitMirroring) {
+        this(name, priority, rpoMillis, rpoPolicy, labels, servers, autoTakeoverMillis, splitMirroring, null);
+    }
+
+    /** The requests and bytes per second that all clients together may read and write. Null is unlimited. */
+    public record Limits(
+            @Wire(1) @Stored("iops") @Nullable Long iops,
+            @Wire(2) @Stored("bandwidthBytes") @Nullable Long bandwidthBytes) {}
+
     /** Whether writers are slowed to hold the recovery point objective. */
     public enum RpoPolicy {
         /** While the standby can take deltas. */
@@ -52,7 +72,7 @@ public record GroupSpec(
 
     /** The result never takes over automatically, because it is a clone or a deleted group. */
     public GroupSpec withServers(String newName, List<ServerSpec> newServers) {
-        return new GroupSpec(newName, priority, rpoMillis, rpoPolicy, labels, newServers, null, splitMirroring);
+        return new GroupSpec(newName, priority, rpoMillis, rpoPolicy, labels, newServers, null, splitMirroring, limits);
     }
 
     /** Only a deleted group has no servers. Its log stays, for its backups and for a later group of the same name. */

@@ -48,7 +48,8 @@ public record SpecDifference(
                         var labels,
                         var servers,
                         var autoTakeoverMillis,
-                        var splitMirroring))) {
+                        var splitMirroring,
+                        var limits))) {
             return Map.of();
         }
         Map<String, String> values = new LinkedHashMap<>();
@@ -60,6 +61,12 @@ public record SpecDifference(
             values.put("auto_takeover", Units.formatExactDuration(autoTakeoverMillis));
         }
         values.put("split_mirroring", splitMirroring.toString());
+        if (limits != null && limits.iops() != null) {
+            values.put("limits.iops", limits.iops().toString());
+        }
+        if (limits != null && limits.bandwidthBytes() != null) {
+            values.put("limits.bandwidth", Units.formatExactBytes(limits.bandwidthBytes()));
+        }
         labels.forEach((label, value) -> values.put("labels." + label, value));
         values.put("servers", servers.stream().map(ServerSpec::name).collect(Collectors.joining(", ")));
         servers.forEach(server -> flattenServer(server, values));

@@ -922,6 +922,15 @@ components:
         split_mirroring:
           description: Whether each side of a split, and each stand-down's backup, is also stored in the other region; default true
           type: boolean
+        limits: {oneOf: [{$ref: '#/components/schemas/GroupFile.Limits'}, {type: 'null'}]}
+    GroupFile.Limits:
+      description: What all clients of the group together may read and write per second; default unlimited
+      type: object
+      additionalProperties: false
+      properties:
+        iops: {type: [integer, 'null'], format: int64, minimum: 1}
+        bandwidth: {type: string, description: A size of at least 1MB}
+        bandwidth_bytes: {type: [integer, 'null'], format: int64, description: In place of bandwidth}
     GroupFile.Server:
       type: object
       additionalProperties: false
@@ -1547,6 +1556,12 @@ components:
         servers: {type: array, items: {$ref: '#/components/schemas/ServerSpec'}}
         auto_takeover_millis: {type: [integer, 'null'], format: int64}
         split_mirroring: {type: boolean}
+        limits: {oneOf: [{$ref: '#/components/schemas/GroupSpec.Limits'}, {type: 'null'}]}
+    GroupSpec.Limits:
+      type: object
+      properties:
+        iops: {type: [integer, 'null'], format: int64}
+        bandwidth_bytes: {type: [integer, 'null'], format: int64}
     ServerSpec:
       type: object
       properties:

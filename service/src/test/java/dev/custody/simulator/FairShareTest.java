@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups with the same gateway and the same primary share its network and its memory. */
@@ -43,6 +44,7 @@ final class FairShareTest {
         final String groupName;
         final UUID groupId;
         final Attachment attachment;
+        SimulatedNode readGateway = gateway;
         long sequence;
         long completedBytes;
         long maxLatencyMillis;
@@ -78,7 +80,10 @@ final class FairShareTest {
         }
 
         private <R extends GroupReply> CompletableFuture<R> callGroup(GroupRequest<R> request) {
-            return gateway.getProcess().client().call(groupId, request, Site.RECOVERY_TIMEOUT);
+            return (request instanceof GroupRequest.Read ? readGateway : gateway)
+                    .getProcess()
+                    .client()
+                    .call(groupId, request, Site.RECOVERY_TIMEOUT);
         }
     }
 
@@ -133,6 +138,34 @@ final class FairShareTest {
                         .awaitReply(evicted.groupName, new GroupRequest.Read(evicted.attachment, 0, 3))
                         .data())
                 .containsExactly(5, 6, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, , 4096, 819200", ", 2000000, 524288, 2000000", "200, 1000000, 16384, 1000000"})
+    void holdsTheLimitsForAReaderAndAWriterOnTwoGateways(
+            Long iops, Long bandwidthBytes, int requestBytes, long expectedBytesPerSecond) {
+        var writer = new Writer();
+        var spec = new GroupSpec(
+                writer.groupName,
+                5,
+                60_000,
+                GroupSpec.RpoPolicy.REPORT,
+                Map.of(),
+                pair.north.awaitDetail(writer.groupName).spec().servers(),
+                null,
+                true,
+                new GroupSpec.Limits(iops, bandwidthBytes));
+        pair.north.awaitReply(writer.groupName, new GroupRequest.ApplySpec(spec, false));
+        writer.readGateway = primary;
+
+        writer.repeatRequest(true, requestBytes, 8);
+        writer.repeatRequest(false, requestBytes, 8);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(writer.completedBytes).isCloseTo(10 * expectedBytesPerSecond, withinPercentage(5));
+        assertThat((writer.sequence - 8) * requestBytes)
+                .as("written bytes")
+                .isCloseTo(writer.completedBytes / 2, withinPercentage(25));
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.RepairProgress;
+import dev.custody.model.Units;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -112,6 +113,13 @@ final class GroupShowCommand extends ClusterCommand {
                 summary.addRow(
                         "Automatic takeover",
                         "after " + formatSeconds(spec.autoTakeoverMillis() / 1000.0) + " of silence");
+            }
+            if (spec.limits() != null && spec.limits().iops() != null) {
+                summary.addRow("IOPS limit", spec.limits().iops());
+            }
+            if (spec.limits() != null && spec.limits().bandwidthBytes() != null) {
+                summary.addRow(
+                        "Bandwidth limit", Units.formatBytes(spec.limits().bandwidthBytes()) + "/s");
             }
             summary.addRow("RPO", formatSeconds(spec.rpoMillis() / 1000.0) + ", " + formatEnum(spec.rpoPolicy()))
                     .addRow("Split mirroring", spec.splitMirroring() ? "on" : "off")

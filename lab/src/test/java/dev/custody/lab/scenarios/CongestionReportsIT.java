@@ -160,7 +160,8 @@ class CongestionReportsIT {
                         null,
                         null,
                         null,
-                        scenario.usesSplitMirroring())));
+                        scenario.usesSplitMirroring(),
+                        null)));
     }
 
     private static WriteLoad startLoad(GroupModel group, int linkPercent) {

@@ -57,7 +57,18 @@ final class GroupModel {
 
     static GroupFile.Group defineGroup(String name, String diskSize, boolean splitMirroring) {
         return new GroupFile.Group(
-                name, NORTH, null, null, null, null, List.of(defineServer(diskSize)), null, null, null, splitMirroring);
+                name,
+                NORTH,
+                null,
+                null,
+                null,
+                null,
+                List.of(defineServer(diskSize)),
+                null,
+                null,
+                null,
+                splitMirroring,
+                null);
     }
 
     /** Defines the unmanaged server that has the model's disks. */

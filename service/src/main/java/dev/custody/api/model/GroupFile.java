@@ -27,7 +27,8 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable String autoTakeover,
             @Nullable Long rpoMillis,
             @Nullable Long autoTakeoverMillis,
-            @Nullable Boolean splitMirroring) {
+            @Nullable Boolean splitMirroring,
+            @Nullable Limits limits) {
         public Group(
                 @Nullable String name,
                 @Nullable String activeRegion,
@@ -36,9 +37,16 @@ public record GroupFile(@Nullable List<Group> groups) {
                 GroupSpec.@Nullable RpoPolicy rpoPolicy,
                 @Nullable Map<String, String> labels,
                 @Nullable List<Server> servers) {
-            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null, null, null, null);
+            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null, null, null, null, null);
         }
     }
+
+    /** Both apply per second. {@code bandwidth} is a size such as {@code 200MB}. {@code bandwidthBytes} can take its place. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Limits(
+            @Nullable Long iops,
+            @Nullable String bandwidth,
+            @Nullable Long bandwidthBytes) {}
 
     /** {@code hosts} names the node that runs the server, by region. */
     @JsonInclude(JsonInclude.Include.NON_NULL)

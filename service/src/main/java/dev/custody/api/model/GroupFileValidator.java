@@ -40,6 +40,9 @@ public final class GroupFileValidator {
     /** Above the silence of a failover within the peer region. */
     private static final Duration MIN_AUTO_TAKEOVER = Duration.ofSeconds(10);
 
+    /** The largest request then delays the next one by about 30 s. */
+    private static final String MIN_BANDWIDTH = "1MB";
+
     private static final Duration MIN_RPO = Duration.ofSeconds(1);
     private static final Duration MAX_DURATION = Duration.ofHours(24);
 
@@ -77,9 +80,32 @@ public final class GroupFileValidator {
                 autoTakeover == null
                         ? null
                         : addLocation("auto_takeover", () -> parseMillis(autoTakeover, MIN_AUTO_TAKEOVER)),
-                requireNonNullElse(group.splitMirroring(), true));
+                requireNonNullElse(group.splitMirroring(), true),
+                group.limits() == null ? null : convertLimits(group.limits()));
         checkGroupTotals(spec);
         return new ValidGroup(spec, activeRegion);
+    }
+
+    private static GroupSpec.@Nullable Limits convertLimits(GroupFile.Limits limits) {
+        Long iops = limits.iops();
+        checkArgument(
+                iops == null || iops >= 1,
+                "limits.iops: %s must be at least 1; omit it for no limit",
+                String.valueOf(iops));
+        String bandwidth = chooseQuantity("limits.bandwidth", limits.bandwidth(), limits.bandwidthBytes(), "B");
+        Long bandwidthBytes =
+                bandwidth == null ? null : addLocation("limits.bandwidth", () -> parseBandwidth(bandwidth));
+        return iops == null && bandwidthBytes == null ? null : new GroupSpec.Limits(iops, bandwidthBytes);
+    }
+
+    private static long parseBandwidth(String text) {
+        long byteCount = Units.parseBytes(text);
+        checkArgument(
+                byteCount >= Units.parseBytes(MIN_BANDWIDTH),
+                "%s must be at least %s; omit it for no limit",
+                text,
+                MIN_BANDWIDTH);
+        return byteCount;
     }
 
     private ServerSpec convertServer(String name, GroupFile.Server server) {

@@ -33,6 +33,7 @@ public final class DiskWriter {
     private final PrimaryContext context;
     private final LagControl lag;
     private final GapGuard gaps;
+    private final RateLimiter rateLimiter;
     private final WriteCredits credits;
     private final UncommittedWrites uncommittedWrites;
 
@@ -46,11 +47,13 @@ public final class DiskWriter {
             PrimaryContext context,
             LagControl lag,
             GapGuard gaps,
+            RateLimiter rateLimiter,
             WriteCredits credits,
             UncommittedWrites uncommittedWrites) {
         this.context = context;
         this.lag = lag;
         this.gaps = gaps;
+        this.rateLimiter = rateLimiter;
         this.credits = credits;
         this.uncommittedWrites = uncommittedWrites;
     }
@@ -145,6 +148,9 @@ public final class DiskWriter {
     private @Nullable WaitReason findWaitReason(GroupRequest.Write request, @Nullable PartialBlockPrefetch prefetch) {
         if (!lag.requestWrite()) {
             return WaitReason.RPO_PACING;
+        }
+        if (rateLimiter.isExhausted()) {
+            return WaitReason.GROUP_LIMITS;
         }
         WaitReason gapReason = gaps.prepareWrite(request);
         if (gapReason != null) {
@@ -250,6 +256,7 @@ public final class DiskWriter {
             return DiskError.NO_SPACE;
         }
         uncommittedWrites.addWrite(blocks, queued.takeGrant());
+        rateLimiter.chargeRequest(request.countDataBytes());
         // Zeroes cross the link as a range, and a smaller write as a whole block.
         lag.chargeWrite(request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length()));
         context.propose(

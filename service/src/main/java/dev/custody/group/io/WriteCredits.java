@@ -35,13 +35,14 @@ public final class WriteCredits {
     private static final long SHARD_RESERVE_BYTES = 32 << 20;
     private static final long MAX_GROUP_BYTES = Blocks.MAX_REQUEST_BYTES;
 
-    /** The other writes of a paced or held group wait at their gateways. */
+    /** The other writes of a paced, held or limited group wait at their gateways. */
     private static final long MAX_RESTRICTED_GROUP_BYTES = 2 << 20;
 
     private static final Duration GRANT_REPEAT_INTERVAL = Duration.ofSeconds(1);
 
     private final PrimaryContext context;
     private final LagControl lag;
+    private final RateLimiter rateLimiter;
     private final Network network;
     private final CreditPool pool;
     private final WaitMeter meter;
@@ -55,9 +56,11 @@ public final class WriteCredits {
     private long groupBytes;
     private boolean isRepeatScheduled;
 
-    public WriteCredits(PrimaryContext context, LagControl lag, Network network, CreditPool pool) {
+    public WriteCredits(
+            PrimaryContext context, LagControl lag, RateLimiter rateLimiter, Network network, CreditPool pool) {
         this.context = context;
         this.lag = lag;
+        this.rateLimiter = rateLimiter;
         this.network = network;
         this.pool = pool;
         meter = context.createWriteMeter();
@@ -109,16 +112,23 @@ public final class WriteCredits {
     }
 
     private void issueGrants() {
-        boolean isRestricted = !waitingGrants.isEmpty() && lag.computeRestriction() != WriteRestriction.NONE;
+        WaitReason restriction = waitingGrants.isEmpty() ? null : findRestriction();
         while (!waitingGrants.isEmpty()
                 && acquireCredit(
-                        waitingGrants.getFirst(), isRestricted ? MAX_RESTRICTED_GROUP_BYTES : MAX_GROUP_BYTES)) {
+                        waitingGrants.getFirst(), restriction != null ? MAX_RESTRICTED_GROUP_BYTES : MAX_GROUP_BYTES)) {
             Grant grant = waitingGrants.removeFirst();
             issuedGrants.add(grant);
             groupBytes += grant.byteCount;
             sendGrant(grant);
         }
-        meter.recordState(isRestricted ? WaitReason.RPO_PACING : WaitReason.UNCOMMITTED_BYTES, waitingGrants.size());
+        meter.recordState(restriction != null ? restriction : WaitReason.UNCOMMITTED_BYTES, waitingGrants.size());
+    }
+
+    private @Nullable WaitReason findRestriction() {
+        if (lag.computeRestriction() != WriteRestriction.NONE) {
+            return WaitReason.RPO_PACING;
+        }
+        return rateLimiter.isExhausted() ? WaitReason.GROUP_LIMITS : null;
     }
 
     private boolean acquireCredit(Grant grant, long maxGroupBytes) {

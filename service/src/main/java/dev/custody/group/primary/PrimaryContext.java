@@ -18,6 +18,7 @@ import dev.custody.replication.PayloadSharing;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.WaitMeter;
+import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.StateBudget;
@@ -41,6 +42,7 @@ public final class PrimaryContext {
     private final WriteAdmission admission;
     private final LogLimits logLimits;
     private final AdmissionQueue writeQueue;
+    private final AdmissionQueue readQueue;
 
     /** Separate from {@link #writeQueue}, whose first write may be waiting for a chunk of a clone's origin. */
     private final AdmissionQueue chunkQueue;
@@ -67,6 +69,7 @@ public final class PrimaryContext {
         this.admission = writeAdmission;
         this.logLimits = new LogLimits(shard.loop(), admission, placement.groupId());
         this.writeQueue = new AdmissionQueue(admission, admission.createWriteMeter());
+        this.readQueue = new AdmissionQueue(admission, new WaitMeter(shard.loop(), new WaitTimes()));
         this.chunkQueue = new AdmissionQueue(admission, admission.createChunkMeter());
     }
 
@@ -187,6 +190,11 @@ public final class PrimaryContext {
         return writeQueue;
     }
 
+    /** Returns the queue in which clients' reads wait for the group's limits. */
+    public AdmissionQueue getReadQueue() {
+        return readQueue;
+    }
+
     public LogLimits getLogLimits() {
         return logLimits;
     }
@@ -221,6 +229,7 @@ public final class PrimaryContext {
     public void stop() {
         stopped = true;
         writeQueue.close();
+        readQueue.close();
         chunkQueue.close();
     }
 

@@ -63,6 +63,8 @@ class GroupFileValidatorTest {
             {name: a, SERVERS}, {name: a, SERVERS}           | group "a" is defined twice
             {name: a, active_region: west, SERVERS}          | group "a": active_region: region "west" is unknown
             {name: a, priority: 0, SERVERS}                  | group "a": priority: 0 is outside
+            {name: a, limits: {iops: 0}, SERVERS}            | group "a": limits.iops: 0 must be at least 1
+            {name: a, limits: {bandwidth: 200}, SERVERS}     | group "a": limits.bandwidth: 200 must be at least 1MB
             {name: a, rpo: 60, SERVERS}                      | group "a": rpo: "60" is not a duration
             {name: a, rpo: 999ms, SERVERS}                   | group "a": rpo: "999ms" is outside
             {name: a, labels: {tier: null}, SERVERS}         | group "a": labels: key "tier" needs a value

@@ -209,7 +209,8 @@ final class StormCluster {
                 null,
                 null,
                 // An older build refuses the key.
-                parameters.splitMirroring() ? null : false);
+                parameters.splitMirroring() ? null : false,
+                null);
     }
 
     private static boolean isPeerReachable(GroupView.Status status) {

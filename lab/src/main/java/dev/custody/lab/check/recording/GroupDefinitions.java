@@ -38,6 +38,7 @@ final class GroupDefinitions {
                 growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",
                 null,
                 null,
+                null,
                 null);
     }
 }
