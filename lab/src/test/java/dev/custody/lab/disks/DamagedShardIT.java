@@ -42,8 +42,10 @@ class DamagedShardIT {
         assertThat(listDamagedDirectories(primary)).isEmpty();
 
         LocalNode follower = group.getFollower();
-        killAfterWrite(follower, List.of(follower)).flipBit();
+        Path segment = killAfterWrite(follower, List.of(follower)).flipBit().file();
+        StoredByte.locateByte(segment.resolveSibling("manifest"), 0).flipBit();
         restartAndAssertRecovery(follower);
+        assertThat(listDamagedDirectories(follower)).isEmpty();
 
         damageManifest(group.getPrimary());
         damageLogHeader(group.getFollower());
@@ -53,6 +55,7 @@ class DamagedShardIT {
 
     private void damageManifest(LocalNode node) throws IOException {
         Path manifest = killAfterWrite(node, List.of(node)).file().resolveSibling("manifest");
+        StoredByte.locateByte(manifest.resolveSibling("manifest.copy"), 0).flipBit();
         assertShardIsRebuilt(
                 node, StoredByte.locateByte(manifest, Files.size(manifest) / 2).flipBit());
     }

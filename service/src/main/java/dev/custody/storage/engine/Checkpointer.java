@@ -31,8 +31,8 @@ final class Checkpointer {
     /** An extent or an entry counts as at least 1 KiB of log, and takes less than 64 bytes in an index or the manifest. */
     private static final int LOG_TO_INDEX_RATIO = 16;
 
-    /** The last, partly filled pages of the index and the manifest, and the first one of the next segment. */
-    private static final int MIN_OUTPUT_BYTES = 12 << 10;
+    /** The last, partly filled pages of the index and both manifest files, and the first one of the next segment. */
+    private static final int MIN_OUTPUT_BYTES = 16 << 10;
 
     private static final int PREPARED_GROUPS_PER_TASK = 8;
 
@@ -133,8 +133,8 @@ final class Checkpointer {
         return MIN_OUTPUT_BYTES
                 + countLogBytes() / LOG_TO_INDEX_RATIO
                 + groups.stream()
-                        .mapToLong(group ->
-                                group.getEncodedImage().length + group.getLog().countStalledBytes())
+                        .mapToLong(group -> 2L * group.getEncodedImage().length
+                                + group.getLog().countStalledBytes())
                         .sum();
     }
 

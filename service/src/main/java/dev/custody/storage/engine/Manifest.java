@@ -6,11 +6,16 @@ import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The root of a shard's durable state. Replacing its file is the commit point of a checkpoint.
+ * The root of a shard's durable state, in two files. A checkpoint changes nothing that the previous manifest needs until it has
+ * replaced both, so either file is valid by itself, even if a crash has left them different.
  *
  * @param salt a random number in the stamp of every log record
  * @param firstSegmentNumber where replay of the write-ahead log starts
@@ -18,30 +23,71 @@ import java.util.random.RandomGenerator;
  */
 record Manifest(long salt, long firstSegmentNumber, List<byte[]> groupImages) {
     static final String FILE_NAME = "manifest";
-    static final String TEMPORARY_FILE_NAME = "manifest.tmp";
+    static final String COPY_FILE_NAME = "manifest.copy";
+    private static final String TEMPORARY_SUFFIX = ".tmp";
+    static final String TEMPORARY_FILE_NAME = FILE_NAME + TEMPORARY_SUFFIX;
+    private static final List<String> FILE_NAMES = List.of(FILE_NAME, COPY_FILE_NAME);
+    private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
 
-    /** Reads the manifest, or writes the first one if the volume has no store yet. */
+    /** Reads the manifest and makes its two files equal, or writes the first one if the volume has no store yet. */
     static Manifest readOrCreate(Volume volume, RandomGenerator random) {
-        volume.deleteFile(TEMPORARY_FILE_NAME);
+        FILE_NAMES.forEach(name -> volume.deleteFile(name + TEMPORARY_SUFFIX));
         // After a crash of the process alone, a manifest can be visible without being durable.
         volume.syncDirectory();
-        List<String> fileNames = volume.listFiles();
-        if (fileNames.contains(FILE_NAME)) {
-            return decode(volume.readFile(FILE_NAME));
+        if (volume.listFiles().stream().noneMatch(name -> FILE_NAMES.contains(name) || FileKind.isNumberedFile(name))) {
+            Manifest manifest = new Manifest(random.nextLong(), 1, List.of());
+            manifest.writeDurably(volume);
+            return manifest;
         }
-        if (fileNames.stream().anyMatch(FileKind::isNumberedFile)) {
-            throw new CorruptDataException("file=%s is missing, although data files exist".formatted(FILE_NAME));
-        }
-        Manifest manifest = new Manifest(random.nextLong(), 1, List.of());
-        manifest.writeDurably(volume);
+        Map<String, ByteBuffer> intactFiles = readIntactFiles(volume);
+        ByteBuffer content = intactFiles.values().iterator().next();
+        Manifest manifest = decode(content.duplicate());
+        replaceFiles(
+                volume,
+                FILE_NAMES.stream()
+                        .filter(name -> !content.equals(intactFiles.get(name)))
+                        .toList(),
+                content);
         return manifest;
     }
 
     void writeDurably(Volume volume) {
-        volume.createFile(TEMPORARY_FILE_NAME);
-        volume.write(TEMPORARY_FILE_NAME, 0, encode());
-        volume.syncFiles(List.of(TEMPORARY_FILE_NAME));
-        volume.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
+        replaceFiles(volume, FILE_NAMES, encode());
+    }
+
+    /** Returns at least one file's content by name, in the order of {@link #FILE_NAMES}. */
+    private static Map<String, ByteBuffer> readIntactFiles(Volume volume) {
+        List<String> existingNames = volume.listFiles();
+        Map<String, ByteBuffer> intactFiles = new LinkedHashMap<>();
+        for (String name : FILE_NAMES.stream().filter(existingNames::contains).toList()) {
+            try {
+                intactFiles.put(name, readVerified(volume, name));
+            } catch (CorruptDataException damage) {
+                LOG.error("a copy of the manifest is damaged: {}", damage.getMessage());
+            }
+        }
+        if (intactFiles.isEmpty()) {
+            throw new CorruptDataException("files=%s are both damaged or missing".formatted(FILE_NAMES));
+        }
+        return intactFiles;
+    }
+
+    private static ByteBuffer readVerified(Volume volume, String name) {
+        ByteBuffer content = volume.readFile(name);
+        if (content.limit() < FileKind.HEADER_BYTES || !Checksums.endsWithChecksum(content)) {
+            throw new CorruptDataException("file=%s fails its checksum".formatted(name));
+        }
+        return content;
+    }
+
+    private static void replaceFiles(Volume volume, List<String> names, ByteBuffer content) {
+        for (String name : names) {
+            String temporaryName = name + TEMPORARY_SUFFIX;
+            volume.createFile(temporaryName);
+            volume.write(temporaryName, 0, content.duplicate());
+            volume.syncFiles(List.of(temporaryName));
+            volume.renameFile(temporaryName, name);
+        }
         volume.syncDirectory();
     }
 
@@ -59,9 +105,6 @@ record Manifest(long salt, long firstSegmentNumber, List<byte[]> groupImages) {
     }
 
     private static Manifest decode(ByteBuffer input) {
-        if (input.limit() < FileKind.HEADER_BYTES || !Checksums.endsWithChecksum(input)) {
-            throw new CorruptDataException("file=%s fails its checksum".formatted(FILE_NAME));
-        }
         if (!FileKind.MANIFEST.matchesHeader(input)) {
             throw new IllegalStateException("file=%s has formatVersion=%d, expected %d"
                     .formatted(FILE_NAME, input.getInt(Integer.BYTES), FileKind.FORMAT_VERSION));

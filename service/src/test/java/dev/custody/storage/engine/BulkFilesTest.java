@@ -76,7 +76,8 @@ class BulkFilesTest {
         fixture.retainLayers(ROOT);
         fixture.finishBackgroundWork();
 
-        assertThat(volume.listFiles()).containsExactly(Manifest.FILE_NAME, ScrubPosition.FILE_NAME);
+        assertThat(volume.listFiles())
+                .containsExactly(Manifest.FILE_NAME, Manifest.COPY_FILE_NAME, ScrubPosition.FILE_NAME);
     }
 
     @Test
@@ -181,7 +182,8 @@ class BulkFilesTest {
         fixture.scheduler.runFor(Duration.ofMinutes(45));
 
         assertThat(volume.getWrittenByteCount()).isGreaterThan((long) CHUNK_BLOCK_COUNT * BLOCK_BYTES);
-        assertThat(volume.listFiles()).containsExactly(Manifest.FILE_NAME, ScrubPosition.FILE_NAME);
+        assertThat(volume.listFiles())
+                .containsExactly(Manifest.FILE_NAME, Manifest.COPY_FILE_NAME, ScrubPosition.FILE_NAME);
     }
 
     @Test
@@ -245,7 +247,8 @@ class BulkFilesTest {
 
         fixture.getLog().retainFrom(GroupLog.NO_RETENTION);
         fixture.finishBackgroundWork();
-        assertThat(volume.listFiles()).containsExactly(Manifest.FILE_NAME, ScrubPosition.FILE_NAME);
+        assertThat(volume.listFiles())
+                .containsExactly(Manifest.FILE_NAME, Manifest.COPY_FILE_NAME, ScrubPosition.FILE_NAME);
     }
 
     @Test

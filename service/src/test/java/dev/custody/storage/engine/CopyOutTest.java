@@ -86,7 +86,7 @@ class CopyOutTest {
 
         checkLayers(fixture);
         foldLayer(BACKUP);
-        assertThat(volume.getAllocatedBytes()).isEqualTo((FORK_BLOCK_COUNT + 3L) * BLOCK_BYTES);
+        assertThat(volume.getAllocatedBytes()).isEqualTo((FORK_BLOCK_COUNT + 4L) * BLOCK_BYTES);
     }
 
     @Test

@@ -171,7 +171,7 @@ class LogReclaimTest {
         fixture.applyAll();
         fixture.finishBackgroundWork();
 
-        assertThat(volume.listFiles()).hasSize(4);
+        assertThat(volume.listFiles()).hasSize(5);
         assertThat(fixture.readVersions(ROOT)).hasSize(40 * 16);
     }
 

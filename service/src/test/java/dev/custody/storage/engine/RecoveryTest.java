@@ -14,10 +14,14 @@ import dev.custody.storage.file.FileKind;
 import dev.custody.storage.log.RecordHeader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
     private static final BlockBatch BLOCKS = TestBlocks.createData(0, 1, 1);
@@ -86,11 +90,57 @@ class RecoveryTest {
         fixture.finishBackgroundWork();
 
         volume.flipBit(Manifest.FILE_NAME, 40);
-        assertThatThrownBy(fixture::restart).hasMessage("file=manifest fails its checksum");
-        volume.deleteFile(Manifest.FILE_NAME);
-        assertThatThrownBy(fixture::restart).hasMessageContaining("file=manifest is missing");
+        volume.flipBit(Manifest.COPY_FILE_NAME, 40);
+        assertThatThrownBy(fixture::restart).hasMessageContaining("both damaged or missing");
 
+        volume.deleteFile(Manifest.FILE_NAME);
+        volume.deleteFile(Manifest.COPY_FILE_NAME);
+        assertThatThrownBy(fixture::restart).hasMessageContaining("both damaged or missing");
         assertThat(fixture.listFiles(FileKind.BASE_DATA)).hasSize(1);
+    }
+
+    /** Each start must restore the lost file, because the next round damages the other one. */
+    @Test
+    void opensWithEitherCopyOfManifest() {
+        fixture.write(StoreFixture.ROOT, BLOCKS);
+        fixture.finishBackgroundWork();
+        List<Consumer<String>> faults =
+                List.of(name -> volume.flipBit(name, 40), name -> volume.truncateFile(name, 0), volume::deleteFile);
+
+        for (Consumer<String> damageFile : faults) {
+            for (String name : List.of(Manifest.FILE_NAME, Manifest.COPY_FILE_NAME)) {
+                damageFile.accept(name);
+                fixture.restart();
+
+                assertThat(fixture.readVersions(StoreFixture.ROOT)).isEqualTo(Map.of(0L, 1L));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void losesNothingIfManifestIsDamagedAfterPowerLossInCheckpoint(boolean restartsBeforeDamage) {
+        for (int changeCount = 0; changeCount < 60; changeCount++) {
+            InMemoryVolume failingVolume = new InMemoryVolume();
+            StoreFixture failing = new StoreFixture(failingVolume, StorageOptions.SMALL);
+            failing.write(StoreFixture.ROOT, BLOCKS);
+            failingVolume.failAfter(changeCount);
+            try {
+                failing.finishBackgroundWork();
+                failingVolume.failAfter(Long.MAX_VALUE);
+            } catch (InMemoryVolume.InjectedFailure _) {
+                failingVolume.crash(new SplittableRandom(changeCount));
+            }
+            if (restartsBeforeDamage) {
+                failing.restart();
+            }
+
+            failingVolume.flipBit(Manifest.FILE_NAME, 10);
+            failing.restart();
+            failing.applyAll();
+
+            assertThat(failing.readVersions(StoreFixture.ROOT)).isEqualTo(Map.of(0L, 1L));
+        }
     }
 
     @Test

@@ -51,7 +51,7 @@ class RetainedBackupsTest {
         fixture.retainLayers(HEAD);
         fixture.finishBackgroundWork();
 
-        assertThat(volume.getAllocatedBytes()).isEqualTo((expectedVersions.size() + 3L) * BLOCK_BYTES);
+        assertThat(volume.getAllocatedBytes()).isEqualTo((expectedVersions.size() + 4L) * BLOCK_BYTES);
         assertThat(fixture.readVersions(HEAD)).isEqualTo(expectedVersions);
     }
 

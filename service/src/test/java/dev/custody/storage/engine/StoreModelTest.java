@@ -120,7 +120,8 @@ class StoreModelTest {
         }
         GROUP_IDS.forEach(store::deleteGroup);
         scheduler.runFor(Duration.ofSeconds(20));
-        assertThat(volume.listFiles()).containsExactly(Manifest.FILE_NAME, ScrubPosition.FILE_NAME);
+        assertThat(volume.listFiles())
+                .containsExactly(Manifest.FILE_NAME, Manifest.COPY_FILE_NAME, ScrubPosition.FILE_NAME);
         assertThat(workload.getBackgroundCheckCount()).isPositive();
     }
 

@@ -186,7 +186,8 @@ class FileVolumeTest {
             fixture.write(ROOT, TestBlocks.createData(Blocks.toAddress(1, offset) + 1000, 32, 1));
         }
         fixture.finishBackgroundWork();
-        assertThat(measureAllocatedKib() - emptyKib).isBetween(1024L, 1280L);
+        long manifestCopyKib = volume.getFileSize("manifest.copy") / 1024;
+        assertThat(measureAllocatedKib() - emptyKib - manifestCopyKib).isBetween(1024L, 1280L);
 
         volume.close();
         fixture.restart();
