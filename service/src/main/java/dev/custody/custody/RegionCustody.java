@@ -49,6 +49,11 @@ public record RegionCustody(
                 findHighestEpoch() + UNSEEN_EPOCH_MARGIN);
     }
 
+    /** Returns whether the peer has called {@link #raiseEpochFloor} since its last logged record. */
+    public boolean isRollbackReportedBy(PeerRecord newPeer) {
+        return newPeer.epochFloor() > (peer == null ? 0 : peer.epochFloor());
+    }
+
     public long findHighestEpoch() {
         long peerEpoch = peer == null ? 0 : Math.max(peer.custody().epoch(), peer.epochFloor());
         return Math.max(Math.max(current.epoch(), epochFloor), peerEpoch);

@@ -12,7 +12,10 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.RegionPair;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -50,6 +53,32 @@ final class StaleClientsTest {
         north.clearAttachments(GROUP_NAME);
 
         assertThat(reconnected.tryWrite()).isNull();
+    }
+
+    /** The replacement has none of the lost region's entries, and may have its addresses. */
+    @Test
+    void replacementRegionRefusesWritesUntilItIsCleared() {
+        attachDisk(EXPORT_NAME);
+        north.region().listNodes().forEach(SimulatedNode::crash);
+        south.forceTakeover(GROUP_NAME);
+        Site replacement =
+                Site.create(pair.scheduler, new RegionPair("north", "south", true), pair.link, List.of(), _ -> {});
+        pair.awaitMirrored(south, GROUP_NAME);
+
+        checkUnknownClientsAreStale(replacement);
+    }
+
+    @Test
+    void regionRestoredFromOldMediaRefusesWritesUntilItIsCleared() {
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        north.region().listNodes().forEach(SimulatedNode::saveDisk);
+        attachDisk(EXPORT_NAME);
+        standDownNorth(JobAction.RESYNC);
+        pair.restartRegion(north, SimulatedNode::rollBackDisk);
+        pair.awaitStatus(south, status -> status.peer().state() == CustodyState.ACTIVE);
+        standDownNorth(JobAction.RESEED);
+
+        checkUnknownClientsAreStale(north);
     }
 
     @Test
@@ -132,6 +161,20 @@ final class StaleClientsTest {
         assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.NOT_OWNER);
         assertThat(attachDisk(EXPORT_NAME + "@1").tryWrite()).isEqualTo(DiskError.NOT_OWNER);
         assertThat(attachDisk(EXPORT_NAME + "@1/8").tryWrite()).isNull();
+    }
+
+    private void checkUnknownClientsAreStale(Site standby) {
+        assertThat(south.runJob(GROUP_NAME, JobAction.FAILOVER, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        completeJob(south, JobAction.RELEASE, JobTarget.NONE);
+        completeJob(standby, JobAction.TAKEOVER, JobTarget.NONE);
+        var reconnected = new ModelDisk(standby, ExportName.parseName(EXPORT_NAME), new byte[1]);
+        assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+
+        standby.clearAttachments(GROUP_NAME);
+
+        assertThat(reconnected.tryWrite()).isNull();
     }
 
     /** Returns the client, with north active again. */

@@ -157,9 +157,14 @@ public final class PrimaryContext {
     }
 
     public void propose(GroupCommand command, @Nullable BlockBatch blocks) {
-        // This is an entry of its own, so that the entries of releases up to 0.3.0 replay with their original effect.
+        // These are entries of their own, so that the entries of releases up to 0.3.0 replay with their original
+        // effect.
         if (proposed.isContentReplacedBy(command) && describeClientEntries().describeAllClients() != null) {
             propose(new GroupCommand.MarkWritersStale());
+        }
+        if (command instanceof GroupCommand.ObservePeer observation
+                && proposed.getCustody().isRollbackReportedBy(observation.peer())) {
+            propose(new GroupCommand.RecordLostWriters());
         }
         log.append(CommandCodec.encodeCommand(command), blocks);
         recordProposal(command, blocks);

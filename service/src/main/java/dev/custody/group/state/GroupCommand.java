@@ -80,6 +80,10 @@ public sealed interface GroupCommand {
     @Stored("MarkWritersStale")
     record MarkWritersStale() implements UnguardedWriterCommand {}
 
+    /** The peer has found that this region lost log entries, which may have listed clients. */
+    @Stored("RecordLostWriters")
+    record RecordLostWriters() implements UnguardedWriterCommand {}
+
     /**
      * An operator has confirmed that the clients have stopped, except those of {@code keptConnectionIds}, which are not stale.
      *

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.rpc.Attachment;
 import dev.custody.mirror.Layout;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.Stored;
 import java.util.ArrayList;
@@ -32,6 +33,10 @@ public final class UnguardedWriters {
     /** Whether a writer was dropped at {@link #MAX_WRITER_COUNT}, so that its end can no longer be known. */
     @Stored("isIncomplete")
     private boolean isIncomplete;
+
+    /** Whether the region was replaced or restored from old media since the last clear. */
+    @Stored("hasLostWriters")
+    private boolean hasLostWriters;
 
     /** Releases before 0.3.0 logged no clients, so the last writer of any other disk that has had one is unknown. */
     @Stored("trackedDiskNumbers")
@@ -109,6 +114,9 @@ public final class UnguardedWriters {
         if (isIncomplete) {
             result.add(DROPPED_WRITERS);
         }
+        if (hasLostWriters && layout != null && mayHaveUnmanagedClients(layout.spec())) {
+            result.add("any client from before this region lost its data");
+        }
         if (!isCleared
                 && writtenDiskNumbers.stream()
                         .anyMatch(diskNumber ->
@@ -116,6 +124,10 @@ public final class UnguardedWriters {
             result.add("any client from before the upgrade to 0.3.0");
         }
         return result;
+    }
+
+    private static boolean mayHaveUnmanagedClients(GroupSpec spec) {
+        return spec.describesDeletedGroup() || spec.servers().stream().anyMatch(server -> server.driver() == null);
     }
 
     /** A managed server has always had an epoch in its export name, and a drill's data is disposable. */
@@ -141,6 +153,7 @@ public final class UnguardedWriters {
                 descriptions.remove(connectionId);
                 staleConnectionIds.remove(connectionId);
             }
+            case GroupCommand.RecordLostWriters _ -> hasLostWriters = true;
             case GroupCommand.MarkWritersStale _ -> {
                 staleConnectionIds.addAll(descriptions.keySet());
                 staleUnknownWriters.addAll(listUnknownWriters(writtenDiskNumbers, layout));
@@ -156,6 +169,7 @@ public final class UnguardedWriters {
                 staleUnknownWriters.clear();
                 clearedRecoveryTerm = clear.recoveryTerm();
                 isIncomplete = false;
+                hasLostWriters = false;
                 isCleared = true;
             }
         }
