@@ -44,6 +44,19 @@ An earlier fix had rejected this rule because it refuses new clients too. That i
 The claim is logged at the attach, which is answered only after it commits. Claiming at the first write would let the new instance cache blocks that the old one then changes.
 `NBD_OPT_INFO` claims nothing.
 
+## Faults of the first version
+
+A model-run review found these on a local cluster, besides the [lost entries of a replaced region](stale-client-after-region-replacement.md).
+
+- **A stale client stopped the server that had replaced it.** An older connection's write waits for the unanswered writes of a newer one on its node.
+  A reconnected client with 8 refused writes in flight always had some, so the server on `@EPOCH` got no answer in 15 s. With that client on another
+  node, it completed 513 writes in 5 s. Writes now queue behind a waiting one.
+- **An instance number outlived a managed server.** Once the `driver` was removed, names without a number still got `ESHUTDOWN`. One map had held both the
+  owner and the highest number; there are now two.
+
+If 0.3.0 replaced the content under a client, its entry is not stale after the upgrade. It cannot be told from those of the clients that the upgrade disconnects,
+and marking them all would refuse every `GROUP/DISK` write at each upgrade.
+
 ## Tests
 
 `StaleClientsTest` has one case for each way to replace the content. `StaleClient` is the simulator's oracle under random operations and faults, and the history checker reports

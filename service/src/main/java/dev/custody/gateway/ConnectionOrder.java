@@ -16,7 +16,10 @@ final class ConnectionOrder {
     private final Consumer<PendingWrite> onAdmitted;
     private final NavigableMap<Long, Integer> unansweredCountByAttachNumber = new TreeMap<>();
 
-    /** These await the outcome of a newer handle's writes, because a refused write revokes no other handle. */
+    /**
+     * The first awaits the outcome of a newer handle's writes, because a refused write revokes no other handle. All later
+     * writes wait behind it, so that a stream of refused ones cannot starve it.
+     */
     private final List<PendingWrite> deferredWrites = new ArrayList<>();
 
     private long newestAcknowledgedAttachNumber;
@@ -34,7 +37,7 @@ final class ConnectionOrder {
         }
         if (handle.isRevoked()) {
             handle.rejectWrite(write);
-        } else if (unansweredCountByAttachNumber.higherKey(attachNumber) != null) {
+        } else if (!deferredWrites.isEmpty() || unansweredCountByAttachNumber.higherKey(attachNumber) != null) {
             deferredWrites.add(write);
         } else {
             unansweredCountByAttachNumber.merge(attachNumber, 1, Integer::sum);

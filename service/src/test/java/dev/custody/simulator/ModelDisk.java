@@ -79,6 +79,15 @@ final class ModelDisk {
                 .isNull();
     }
 
+    /** Keeps one more write in flight while they are refused for a stale client. */
+    void repeatRefusedWrite() {
+        loop.execute(() -> handle.writeData(0, new byte[] {1}, error -> {
+            if (error == DiskError.STALE_CLIENTS) {
+                repeatRefusedWrite();
+            }
+        }));
+    }
+
     DiskError tryWrite() {
         return tryWrite(0);
     }

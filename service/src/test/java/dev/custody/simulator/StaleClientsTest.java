@@ -108,6 +108,19 @@ final class StaleClientsTest {
     }
 
     @Test
+    void overlappingRefusedWritesDoNotStarveAServerWithEpochOnTheSameGateway() {
+        replaceContentUnderClient(Replacement.FORCED_TAKEOVER);
+        ModelDisk server = attachDisk(EXPORT_NAME + "@3");
+        assertThat(server.tryWrite()).isNull();
+        ModelDisk reconnected = attachDisk(EXPORT_NAME);
+
+        reconnected.repeatRefusedWrite();
+        reconnected.repeatRefusedWrite();
+
+        assertThat(server.tryWrite()).isNull();
+    }
+
+    @Test
     void acceptsWritesAfterAReleaseThatIsTakenBack() {
         attachDisk(EXPORT_NAME);
         pair.runJob(north, JobAction.RELEASE);

@@ -30,9 +30,13 @@ public final class DiskOwners {
     @Stored("owners")
     private final Map<Integer, Owner> owners = new TreeMap<>();
 
-    /** By disk number, the lowest instance number with which an external server may write. */
+    /** By disk number, the number of the external instance that owns the disk. */
     @Stored("instanceNumbers")
     private final Map<Integer, Long> instanceNumbers = new TreeMap<>();
+
+    /** Outlasts an entry of {@link #instanceNumbers}, so that an instance which a managed server has replaced stays fenced. */
+    @Stored("highestInstanceNumbers")
+    private final Map<Integer, Long> highestInstanceNumbers = new TreeMap<>();
 
     /** By host and then by server name. */
     @Stored("instanceIds")
@@ -90,7 +94,7 @@ public final class DiskOwners {
 
     /** Returns whether the external instance {@code instanceNumber} supersedes the disk's owner, or the disk has none. */
     public boolean canClaimDisk(int diskNumber, long instanceNumber) {
-        return !owners.containsKey(diskNumber) && instanceNumber > instanceNumbers.getOrDefault(diskNumber, -1L);
+        return !owners.containsKey(diskNumber) && instanceNumber > highestInstanceNumbers.getOrDefault(diskNumber, -1L);
     }
 
     /** An instance from before a recovery may have cached writes that the disk has lost, so it no longer owns the disk. */
@@ -103,10 +107,9 @@ public final class DiskOwners {
 
     void apply(long index, GroupCommand.AssignDisks command) {
         logIndex = index;
-        // The external instance must stay fenced when the disk loses its managed owner again.
-        command.diskNumbers().stream()
-                .filter(diskNumber -> command.owner() != null && !owners.containsKey(diskNumber))
-                .forEach(diskNumber -> instanceNumbers.computeIfPresent(diskNumber, (_, number) -> number + 1));
+        if (command.owner() != null) {
+            command.diskNumbers().forEach(instanceNumbers::remove);
+        }
         command.diskNumbers().forEach(diskNumber -> owners.compute(diskNumber, (_, _) -> command.owner()));
         if (command.recoveryTerm() != 0) {
             command.diskNumbers().forEach(diskNumber -> recoveryTerms.put(diskNumber, command.recoveryTerm()));
@@ -122,6 +125,7 @@ public final class DiskOwners {
 
     void claimDisk(GroupCommand.ClaimDisk claim) {
         instanceNumbers.put(claim.diskNumber(), claim.instanceNumber());
+        highestInstanceNumbers.put(claim.diskNumber(), claim.instanceNumber());
     }
 
     void removeInstances(long index, GroupCommand.RemoveInstances command) {
@@ -141,6 +145,7 @@ public final class DiskOwners {
     void removeOwners() {
         owners.clear();
         instanceNumbers.clear();
+        highestInstanceNumbers.clear();
         killedServers.clear();
     }
 }
