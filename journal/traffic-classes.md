@@ -39,3 +39,4 @@ heartbeats, acknowledgements and commands. On a 1 Gb/s network, a light group's 
 ## Limits
 
 A follower that has caught up under continuous writes stays in the `RECOVERY` class until its entries are all credited once. Weights apply within one connection; between connections, TCP decides.
+The light group's latency has been checked only in the simulator (`FairShareTest`), not measured again on a 1 Gb/s network.

@@ -28,6 +28,8 @@ Only the chosen design was built. The others were rejected by reasoning.
 
 - A connection's next request queued while it still had one in progress, so it had no right to the reserve, and then stayed behind a stalled client of its group. The port of an old test showed it. The right is now granted when the connection's last request ends.
 - Each new offer of a refused write first doubled its timeout, up to 12 s. With 3% loss and 5% reordering, 200 writes did not finish in two minutes. A refusal now resets the timeout.
+- Above 96 MiB, a connection first got one large request at a time. An independent, model-run review showed that three stalled groups then kept healthy ones at depth 1 for good, since nothing waited in the pool.
+  The ported test had recorded those depths as expected. Five groups with requests of 1 MiB now reach 32, 32, 32, 21 and 14; in 0.3.0 they reached 32, 21, 14, 9 and 6.
 - Found by reading: a write that is offered again queues behind later offers, whose grants cannot be used before it. The gateway now withdraws those with it.
 
 ## Tests
@@ -59,5 +61,6 @@ Measured with `bench write` on an idle 32-core machine, in three alternating run
 ## Limits
 
 - Nothing is spilled on a full volume.
+- Only a request that waits in the pool reclaims memory. Stalled groups thus still shorten the others' deep queues.
 - Groups that stall together are found in rounds of 5 s, each of which frees one pool. The wait is bounded, but grows with their number.
 - `LogLimits` and `WriteAdmission` still pace the log. They limit a rate and other groups' sync time, which credit for memory does not replace.

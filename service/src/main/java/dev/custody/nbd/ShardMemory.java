@@ -33,7 +33,7 @@ final class ShardMemory {
     /** For the connections that hold nothing, because another client of their group may have stopped reading. */
     private static final long GROUP_RESERVE_BYTES = 15 << 20;
 
-    /** Above this, queues do not grow, and requests stay in their sockets unless their group is serving. */
+    /** Above this, queues grow only to a share, and requests stay in their sockets unless their group is serving. */
     private static final long PRESSURE_THRESHOLD_BYTES = 96 << 20;
 
     private static final long MAX_SMALL_REQUEST_BYTES = 32 << 10;
@@ -136,13 +136,18 @@ final class ShardMemory {
             }
         }
 
+        /** A group's queues may take a third of what the others leave, because its clients may stop reading their replies. */
+        private boolean fitsShare(long byteCount) {
+            return 2 * (group.pool().getUsedBytes() + byteCount) <= SHARD_BYTES - shardPool.getUsedBytes() - byteCount;
+        }
+
         private void startReservation(long byteCount, Consumer<Runnable> awaitAdmission) {
             boolean isSmall = byteCount <= MAX_SMALL_REQUEST_BYTES;
             boolean isFirst = reservationCount == 0;
             if ((isSmall && isFirst) || shardPool.getUsedBytes() + byteCount <= PRESSURE_THRESHOLD_BYTES) {
                 nextReservation = new Reservation(this, byteCount);
                 nextReservation.requestGroupCredit();
-            } else if (isSmall || isFirst) {
+            } else if (isSmall || isFirst || fitsShare(byteCount)) {
                 var reservation = new Reservation(this, byteCount);
                 nextReservation = reservation;
                 awaitAdmission.accept(() -> {

@@ -70,10 +70,10 @@ final class ShardMemoryTest {
     }
 
     @Test
-    void keepsPartOfTheMemoryForClientsThatHoldNothing() {
+    void leavesADeepQueueToOthersBesideSeveralStalledGroups() {
         assertThat(startGroups(5, 100, MIB))
                 .map(client -> client.reservations.size())
-                .containsExactly(32, 32, 32, 1, 1);
+                .containsExactly(32, 32, 32, 21, 14);
     }
 
     @Test
