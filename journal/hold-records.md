@@ -45,3 +45,7 @@ and the hold lasts until both have passed. The record carries the remaining dura
   no delta is under way, and the standby should label it on arrival. The queued copy then finds it complete. Points from a cut should each be sent against the previous one.
 - **Schedules and `--at`.** A schedule needs a cause that selections omit, no entry in the request table, and thinning. `--at` needs each label's ancestry across restores and stand-downs.
 - **Ticks.** Expiry and comparison walk all of a group's labels on each tick. An index by deadline would end that.
+
+## Changes to existing tests
+
+`BackupCopiesTest.delayedReportDoesNotHideDeletionFromHold` now recognizes a deletion by its question, because reports no longer list deletions. Its assertions are unchanged.

@@ -40,3 +40,19 @@ Each dumps three databases as rows of table, key and content, and one SQL file c
 not from the backup's: the second test would hide the stock row.
 
 `debugfs -R 'rdump /db/. files'` extracts nothing, prints nothing and exits with 0. The first version relied on it.
+
+## Measurements
+
+Six nodes and the client shared one busy machine. `backup run` with the SQLite example took 25.0, 27.3 and 22.6 s for 600 backups of 16 MiB disks, and listed
+exactly the 30,000 inserted rows each time. `backup create` for those 600 groups took 1.3 s in one run. All 600 forks were in both regions.
+
+## Changes to existing tests
+
+| Test | Change | Reason |
+|---|---|---|
+| `IdleCopyTest` | Ignores the fork's chunks | That second delta always starts at address 0 |
+| `BackupCopiesTest.omitsNoChangeInCopyWithoutFork` | Drops the fork's chunks | The copy would otherwise get its fork |
+| `BackupUseIT` | Both bounds on the link's bytes rise by 1 MiB, and the fork's content is checked | The fork's delta has 1 MiB |
+| `OperationsSimulation` | Also creates points and restores forks | Its seeds therefore give other histories |
+
+The first oracle for forks expected the common ancestor of both sides even after an unmirrored restore just before the takeover. That was wrong, and it now skips such splits.
