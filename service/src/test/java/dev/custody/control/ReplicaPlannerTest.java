@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaPlannerTest {
     private static final long CAPACITY_BYTES = 1000L << 20;
@@ -96,6 +97,24 @@ class ReplicaPlannerTest {
 
         assertThat(countReplicas("large")).isBetween(540L, 600L);
         assertThat(countPrimaries("large")).isBetween(100L, 128L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a node's load counts only its replicas' bytes", withExceptions = AssertionError.class)
+    void relievesNodeThatOtherFilesHaveFilledAndDoesNotRefillIt() {
+        createRegion(5, 100);
+        placements.values().forEach(placement -> copyBytesByGroup.put(placement.groupId(), MIB));
+        putNode("n0", true, false, CAPACITY_BYTES, 90 * MIB);
+        for (int roundIndex = 0; roundIndex < 20; roundIndex++) {
+            planChanges().forEach(this::completeChange);
+        }
+        long replicaCount = countReplicas("n0");
+        assertThat(replicaCount).isLessThanOrEqualTo(40);
+
+        putNode("n0", true, false, CAPACITY_BYTES, 150 * MIB);
+        runUntilStable();
+
+        assertThat(countReplicas("n0")).isLessThanOrEqualTo(replicaCount);
     }
 
     @Test

@@ -71,6 +71,12 @@ class RepairTest extends GroupFixture {
                         .map(CopyChunk::sessionId)
                         .distinct()
                         .count());
+        long sessionCount = recorder.listMessages(CopyChunk.class).stream()
+                .map(CopyChunk::sessionId)
+                .distinct()
+                .count();
+        assertTrue(
+                sessionCount <= 2, "sessionCount=%d exceeds one full and one incremental copy".formatted(sessionCount));
     }
 
     @Test

@@ -310,7 +310,7 @@ final class BackupCopiesTest {
         assertThat(findLabel(fixture.north, fixture.backupId).changeList()).isEqualTo(Backup.ChangeList.EXACT);
 
         completeJob(fixture.north, JobAction.DELETE_BACKUP, fixture.selectBackup());
-        startJob(fixture.south, JobAction.COPY_BACKUP, fixture.selectBackup());
+        String requestId = startJob(fixture.south, JobAction.COPY_BACKUP, fixture.selectBackup());
         fixture.pair.awaitStatus(fixture.north, status -> status.backupCount() == 1);
 
         assertThat(findLabel(fixture.north, fixture.backupId).changeList())
@@ -319,5 +319,7 @@ final class BackupCopiesTest {
                 BackupFixture.attachDisk(fixture.north, GROUP_NAME, fixture.backupId), 0);
         assertThat(fixture.north.awaitReply(GROUP_NAME, listing).dataRanges())
                 .contains(new GroupReply.ByteRange(0, BackupFixture.LOSER_BYTES));
+        assertThat(BackupFixture.awaitResult(fixture.south, requestId).outcome())
+                .isEqualTo(Outcome.DONE);
     }
 }

@@ -168,6 +168,28 @@ final class FairShareTest {
                 .isCloseTo(writer.completedBytes / 2, withinPercentage(25));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 256, 1, 32", "12, 1, 32, 16"})
+    void servesAWriteBesideStalledGroupsBeforeTheirMemoryIsReclaimed(
+            int stalledGroupCount, int queueDepth, int stalledWriteMib, int healthyWriteMib) {
+        List<Writer> stalledWriters =
+                Stream.generate(Writer::new).limit(stalledGroupCount).toList();
+        var healthy = new Writer();
+        stallGroups(stalledWriters);
+        byte[] stalledData = new byte[stalledWriteMib * MIB];
+        for (Writer writer : stalledWriters) {
+            for (int index = 0; index < queueDepth; index++) {
+                var _ = writer.writeData(0, stalledData);
+            }
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        var healthyWrite = healthy.writeData(0, new byte[healthyWriteMib * MIB]);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(healthyWrite).isCompletedWithValue(new GroupReply.Written(null));
+    }
+
     @Test
     void takesBackTheGrantsOfACrashedGateway() {
         List<Writer> writers = Stream.generate(Writer::new).limit(7).toList();

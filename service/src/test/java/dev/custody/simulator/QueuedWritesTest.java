@@ -74,11 +74,19 @@ final class QueuedWritesTest {
         // counts.
         long deadlineMillis = pair.scheduler.getTimeMillis() + Site.RECOVERY_TIMEOUT.toMillis();
         int idleMillis = 0;
+        int serialMillis = 0;
         while (!replies.getLast().isDone() && pair.scheduler.getTimeMillis() < deadlineMillis) {
+            serialMillis += sentSequences.getLast() < writeCount
+                            && replies.get(sentSequences.getLast() - 2).isDone()
+                    ? 1
+                    : 0;
             idleMillis += replies.get(sentSequences.getLast() - 1).isDone() ? 1 : 0;
             pair.scheduler.runFor(Duration.ofMillis(1));
         }
 
+        assertThat(serialMillis)
+                .as("time with unsent writes and at most one in flight")
+                .isLessThan(200);
         assertThat(idleMillis).isLessThan(200);
         assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().error() == null);
         var read = new GroupRequest.Read(disk.attachment(), 0, expectedData.length);

@@ -313,7 +313,7 @@ class ServerStopTest {
     }
 
     @Test
-    void abortedFailoverNamesAKillThatFollowsTheAbort() {
+    void abortedFailoverNamesAStoppingServerAndAuditsItsLaterKill() {
         startServer();
         ServerInstance original = host.listAdoptedInstances().getFirst();
         host.ignoresStop = true;
@@ -325,7 +325,9 @@ class ServerStopTest {
         pair.scheduler.runUntil(
                 "db is killed", () -> !host.listAdoptedInstances().contains(original), Duration.ofMinutes(1));
 
-        assertThat(north.awaitReply(GROUP_NAME, abort).result().message()).endsWith(": db");
+        assertThat(north.awaitReply(GROUP_NAME, abort).result().message())
+                .as("the stored result, which precedes the kill")
+                .endsWith(ServerStopText.STOPPING_PREFIX + "db");
         pair.scheduler.runFor(Duration.ofSeconds(5));
         assertThat(north.region().listAuditEvents(GROUP_NAME).getLast())
                 .extracting(AuditEvent::action, AuditEvent::requestId, AuditEvent::detail)
