@@ -14,4 +14,4 @@ gaps, so each preallocation ended up inside the file.
 
 Space that an earlier release wasted stays allocated until the range is written or the replica is rebuilt.
 
-**Tests.** `FileVolumeTest.allocatesNoSpaceBetweenAscendingWritesToBase`. `XfsFileVolumeTest` and `XfsConcurrentStoreTest` run the tests of the real volume on a loop mount.
+**Tests.** `FileVolumeTest.allocatesNoSpaceBetweenAscendingWritesToBase`, whose 4 MiB take 64 MiB on XFS without the fix. `XfsFileVolumeTest` and `XfsConcurrentStoreTest` run the tests of the real volume on a loop mount.

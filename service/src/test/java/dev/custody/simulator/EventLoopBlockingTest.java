@@ -28,14 +28,18 @@ final class EventLoopBlockingTest {
 
     @BeforeEach
     void foldData() {
-        disk.writeDenseRange(0, DATA_BYTES);
+        disk.writeDenseRange(BLOCK_BYTES, DATA_BYTES);
         pair.scheduler.runFor(FOLD_DURATION);
         recordBlockingCalls();
     }
 
     @Test
     void readsWritesAndMirrorsWithoutBlocking() {
-        disk.checkRange(2 * DATA_BYTES, BLOCK_BYTES);
+        // The volume reports some reads as cache misses, which go to a thread in any case.
+        for (int count = 0; count < 5; count++) {
+            disk.checkRange(0, 2 * BLOCK_BYTES);
+            disk.checkRange(2 * DATA_BYTES, BLOCK_BYTES);
+        }
         disk.writeDenseRange(3 * DATA_BYTES + 1, 100);
         for (int round = 0; round < 20; round++) {
             disk.writeRandomRanges(4);
