@@ -1,0 +1,79 @@
+# Are the tests that changed for 0.4.0 as strict as before?
+
+This is a model's independent reading of the changes from 0.3.0 (39542fc8) to a600d369 in the existing tests, oracles, history checker, models and planted bugs.
+The reader wrote none of them. A verdict rests on reading unless it names a run. No seed or seed count changed, and the two earlier Spin models changed only in comments.
+
+## Weaker, and restored
+
+| Test | What the change had dropped | Result with the check restored |
+|---|---|---|
+| `ShardMemoryTest` | The queue depths beside three stalled groups fell from 9 and 6 to 1 and 1 | **Failed: a regression.** A request that the pressure threshold delayed was no waiter of the pool, so nothing was reclaimed. ca01d240 fixes it by a share rule, with depths of 21 and 14 |
+| `ReplicaPlannerTest` | A node with 9% free space gave away 20 of its 60 replicas. The replacement covered only a node that its own replicas fill | **Failed:** no replica moves. The [new placement](placement-by-bytes.md) had accepted that cost. The check was added as an expected failure |
+| `WriteBudgetTest` | Three of its four cases had no port: 32 MiB at once beside one stalled group, 16 MiB at once beside many, and a repeated release | Pass, in `FairShareTest` and `CreditPoolTest` |
+| `RepairTest`, slow rebuild | It counted only full copies, so any number of incremental ones passed | Passes with at most one |
+| `BackupCopiesTest.omitsNoChangeInCopyWithoutFork` | The copy jobs no longer had to end | The second job ends as `done`. The test now blocks the first one's fork on purpose |
+| `ServerStopTest`, kill after an abort | `endsWith(": db")` also matched the new clause "still stopping" | The stored result never says "killed", because it precedes the kill, which the audit trail names. That is true and intended, so the name and the assertion now say so |
+| `QueuedWritesTest` | The limit of 3 s became 200 ms of idle time, which one write at a time would also meet | The old limit was wrong: in seeds 1 to 6, the last 40 writes took 1.0 to 9.7 s with no idle time. A new check that waiting writes overlap passes in seeds 1 to 8 |
+
+## Weaker, and not restored
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FairShareTest`, the port of an expected failure | 12 stalled groups and 6 s, after 100 groups and no wait | The wait is now bounded, but grows with the number of groups. The NBD reference says so |
+| `ReplicatedLogTest` | The appends of 90 groups no longer share 6 batches | Follows from one flow per group. The acknowledgements' batches are counted exactly |
+| `BackupUseIT` | A copy may send 3 to 4 times the diverged bytes, after 2 to 3 | The copy now includes the fork, whose content is checked. The tolerance is unchanged |
+| `NetworkFabric` | Where heartbeats pass the queue, it is fair instead of FIFO. Order holds only within a flow | Easier for latency and harder for ordering, like the new transport. The model has no FIFO socket buffer behind the fair queue, so its latencies are optimistic |
+| `WireSchemaTest`, `MessageFuzzTest` | The golden cases allow zero invocations | Protocol 5 has no release, so they check nothing. Remove `allowZeroInvocations` when the files of 0.4.0 are recorded |
+| `StoreModelTest` | It aborts an import before it deletes the target | Without that, 11 cases fail, because a deletion now closes the group's import. `Follower` also aborts first |
+| Several planted bugs in `simulator/` | A directed test runs instead of `SimulationTest` | The bugs are equivalent, but these runs no longer show that the random oracles catch them. The ported patches were read, not run |
+
+## As strict, or stricter
+
+| Tests | Reason |
+|---|---|
+| `BranchSpaceTest`, `LostBackupBlockTest`, `PeerBranchTest`, `SecondSplitTest`, `RestoreTest`, `CrashedResyncIT`, `FlappingLinkIT`, `ResizeReportIT` | They close or clear a client that now counts as stale. Their faults and content checks are unchanged |
+| `LateWriteTest`, `ReleasedDataIT`, `RunbookIT`, `TlsClientsIT`, `CheckIT`, `DamagedShardIT`, the storage `RecoveryTest` | They check more. The last two damage both manifests where they expect a lost shard |
+| `OperationsSimulation`, `RandomOperations`, the history checker | They gain operations and checks, so each seed has another schedule |
+| `ContentOracle` (51d1c610, 0d7d27ef), `RequestOracle`, `BackupCatalog`, `Site` | The exemptions cover only new things: forks, recovery points, hold records and `kill_server`. The fork check takes its first epoch from the fork under test, so it can skip a wrong fork that precedes a restore |
+| Other cases of `ServerStopTest`, `ProcessDriverTest` | Results are compared with the real kills. The expected failure moved to a driver that remembers no stop |
+| `ServerMoveSimulation`, `ShardSupervisorTest`, `ServerStopTest` | The cases for instances of 0.2.0 went with their code. A node now refuses to adopt one, which is tested |
+| `GroupRoutesTest`, `MaintenanceTest`, `BaseIntegrityTest`, other cases of `ReplicaPlannerTest` and `QueuedWritesTest` | Each expected failure is an ordinary case with the same or more assertions |
+| `HeldGroupsTest`, `LateAnswerTest`, `PartialLinkFaultTest` | The expected failures lost only their annotation |
+| `StrictPolicyTest` | The reseed case has the same assertions, with and without an earlier write. It no longer requires that a write during the reseed is acknowledged |
+| `SlowNodeResyncTest` | Three split groups instead of one, with the same limits |
+| `BulkPayloadTest`, `ReadCreditsTest` | Entries no longer wait for a flush, and reads are no longer refused. Both assert the new behaviour exactly |
+| `ChangeRequestsTest`, `IdleCopyTest`, `ServerResultsTest`, `GroupVerifyCommandTest`, `LogRetentionTest`, `BulkFilesTest`, `UnreadableRangesTest`, `InvalidUseTest`, `DamageUnderWritesTest` | Set-up or interfaces changed |
+| File and space counts in the storage tests | They grow by exactly the second manifest |
+| Reproduction script `returning_node_keeps_abandoned_log` | It adds one `attachment clear` |
+| Reproduction script `fenced_guest_disconnects_tools` | It drops the tool's write, which is now refused. The read still detects a closed connection |
+| Load script `backup_fuzz` | It adds forks and points. It is no replacement for the original: it writes with `@EPOCH`, and no longer compares `change_list` between regions |
+
+## The four checks that 0.3.0 had loosened
+
+| Commit | Verdict |
+|---|---|
+| 0ed6e4eb | Restored to the original condition |
+| 4ef5f707 | Restored. Both cases run |
+| 270edada | Restored. The checker and the random simulations force no clone, drill or creation, and some seed must reach the refusal |
+| a8779638 | Rightly not restored verbatim. A write with data behind `ENOSPC` fails the oracle again, and only zeroing may pass, as 0.3.0 documented. A restore may remove mirrored writes, but its backup must now hold them |
+
+## The test of each known bug of 0.3.0
+
+"Run" means that the reader disabled the fix, and saw the first named test fail.
+
+| # | Bug | Test | Basis |
+|---|---|---|---|
+| 1 | A stale client overwrites the survivor | `StaleClientsTest.refusesWritesUntilTheEntryIsCleared` | Run |
+| 2 | A wrong MTU ends the RPO | **None reproduces it.** The `wrong_mtu` audit passes on the old code too, and no test injects that fault. `RpoSuspensionTest.holdsWritesWhileAStandbyWithAQuorumAnswersNoQuery` covers a probable cause | Read |
+| 3 | A strict group inherits a pause | `RpoSuspensionTest.strictGroupInheritsNoPauseFromItsName` | Read |
+| 4 | A reused name escapes the RPO | `RpoSuspensionTest.holdsWritesUnderANameThatWasReusedDuringAShortCut` | Read |
+| 5 | A drain ends with two copies | `MaintenanceTest.countsCopyOfDrainingNodeThatLeftInSyncSetOrStopped` | Run |
+| 6 | A follower serves zeroes | `UpgradeTest.rebuildsReplicasThatLostBlockBeforeEndOfBase`, `DifferingReplicaIT` | Read |
+| 7 | An upgraded group never resumes | `UpgradeTest.resumesIfNoOtherMemberCanAnswerTheCheck`, `MaintenanceTest.reportsRecoveryAsRunningWhileGroupAcceptsNoWrites` | Read |
+| 8 | A mistyped VM parameter passes | `ServerResultsTest.refusesFailoverAndItsDryRunIfTheTargetCannotStartAServer`, `ServerValidationTest`, `VirtualMachineIT` | Run |
+| 9 | XFS allocates holes | `XfsFileVolumeTest.allocatesNoSpaceBetweenAscendingWritesToBase` | Read. It is skipped where a loop mount is refused, as in the reader's run. It ran and passed in CI |
+| 10 | A changed spec is not audited | `SpecAuditTest` | Read |
+| 11 | Untrue results | `ServerStopTest.abortedFailoverNamesAKillAfterTwoPrimaryFailures` and `replacesAHungServerWhoseHostRestartsAfterItsStopWasAborted`, `GroupRoutesTest`, the drill case of `RestoreTest` | Read |
+| 12 | Missing copies are not shown | The console's `nodes.test.js`, `GroupRoutesTest` | Read |
+| 13 | A split group has no flag | `PeerRecordStatusTest`, `JobRoutesTest.reportsAGroupThatMayBeSplitAsFailed` | Read |
+| 14 | A hole read blocks the event loop | `EventLoopBlockingTest.readsWritesAndMirrorsWithoutBlocking`, which exempts the calls of a known issue | Read |
