@@ -25,7 +25,7 @@ load. The sum depends only on placements and sizes, and falls with each move, so
 
 | Choice | Alternative | Reason |
 |---|---|---|
-| Load is the assigned replicas' bytes | The volume's used space | Used space lags each move: a partial image is counted twice, and a deleted copy is freed later. The proof would not hold, and nodes that share a volume would see noise. The cost is that other files on a volume no longer push replicas away |
+| Load is the assigned replicas' bytes | The volume's used space | Used space lags each move: a partial image is counted twice, and a deleted copy is freed later. The proof would not hold, and nodes that share a volume would see noise. Other files are [estimated separately](#unaccounted-bytes) |
 | A margin for each byte moved | A fixed margin for each move | A fixed one forbids the small moves that level a region cheaply |
 | The most loaded node gives first, and prefers a group that takes neither node past the mean | The first eligible group, as before | A node that gives away 40 TB must be refilled. Always taking the largest group would collect those on a new node |
 | A group counts as at least a tenth of an equal share of the capacity | A share of its provisioned size | A standby region places a group knowing only its name, and thin disks of many TB would outweigh real data |
@@ -33,6 +33,29 @@ load. The sum depends only on placements and sizes, and falls with each move, so
 
 The alternatives were reasoned about, not built. A wrong guess: that the loss of a node with a 40 TB group must miss the target of 1.3, because
 no node has room for it. That remains possible, but none of the 19 seeds did.
+
+## Unaccounted bytes
+
+The first version counted only replicas, and replaced 0.3.0's test of a node that other files had filled. Restoring that test showed the loss: a node
+with 9% free kept all 60 replicas, where 0.3.0 moved 20 in 20 rounds. A node's load now includes its used bytes that no reported copy accounts for.
+The argument above holds while that term does not change with the moves, which is the purpose of `UnaccountedBytesMeter`.
+
+| Source of error | Treatment |
+|---|---|
+| A shared volume, or a file system's own overhead | The lowest fraction of any node is subtracted from each measurement. Left in, it would raise the mean load, and with it the margin, so that an added node would stay underfilled |
+| Logs and metadata of copies; nodes that measure at different times | The lower bound is 5% of the volume below the measurement |
+| A partial image, which may last hours | The lower bound excludes the whole image, and the upper bound none of it. The estimate changes only when it is outside the bounds |
+| A deleted copy that is not yet freed; reports of different ages | A correction must be required for 5 minutes, and then the smallest one of that time applies |
+
+Two alternatives were rejected without being built. Counting the bytes only below 10% free is the old second rule: the node sheds, leaves that state and is
+refilled. Always using the lower bound hides each incoming copy from its target's load, so the target takes too many.
+
+A new controller accepts its first measurement, so one that starts while a large copy is being freed can make needless moves for 5 minutes. So can a
+deletion that takes longer than that. In 300 simulated regions of 4 to 9 nodes with other files, partial images and late deletions, all moves ended.
+This has not been measured on real volumes.
+
+`redirectsWaitingDrainAndCancelsWaitingMove` gives its origin a volume that is half unaccounted bytes. It still requires the move to be
+cancelled, and now also that the replica then goes to the node that has space.
 
 ## Results
 

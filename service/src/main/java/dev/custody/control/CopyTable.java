@@ -49,6 +49,12 @@ final class CopyTable {
         return copiesByNode.containsKey(nodeName);
     }
 
+    long sumStoredBytes(String nodeName) {
+        return copiesByNode.getOrDefault(nodeName, Map.of()).values().stream()
+                .mapToLong(StoredCopy::byteCount)
+                .sum();
+    }
+
     boolean isRunning(NodeId boot) {
         return runningBoots.contains(boot);
     }

@@ -10,8 +10,8 @@ import java.util.Map;
 
 /**
  * Evens out the nodes' bytes by moving replicas, and their I/O by moving primaries. Each change lowers a sum of squares that
- * depends only on the placements and the groups' sizes or rates, so no sequence of changes can repeat. See
- * journal/placement-by-bytes.md.
+ * depends only on the placements, the groups' sizes or rates and the nodes' unaccounted bytes, so no sequence of changes can
+ * repeat. See journal/placement-by-bytes.md.
  */
 final class LoadBalancer {
     /** A replica moves only if its {@link LoadTable#computeGain} exceeds this fraction of the mean load. */

@@ -15,7 +15,8 @@ import java.util.function.Predicate;
 
 /**
  * Sums the bytes, write rates and unfinished copies that are assigned to each node, and chooses the nodes for further replicas. A
- * node's <em>load</em> is its assigned bytes divided by its capacity. A move changes it when it starts, and not again.
+ * node's <em>load</em> is its assigned and {@linkplain UnaccountedBytesMeter unaccounted} bytes divided by its capacity. A move
+ * changes it when it starts, and not again.
  */
 final class LoadTable {
     static final int REPLICA_COUNT = 3;
@@ -44,13 +45,20 @@ final class LoadTable {
 
     private final Map<String, NodeStatus> nodesByName = new HashMap<>();
     private final Map<String, Totals> totalsByNode = new HashMap<>();
+    private final Map<String, Long> unaccountedBytesByNode;
     private final List<NodeStatus> candidates;
     private final CopyTable copies;
     private final Racks racks;
     private final long minGroupBytes;
     private final long unknownGroupBytes;
 
-    private LoadTable(List<NodeStatus> nodes, List<Placement> placements, CopyTable copies, boolean assumesMeanSize) {
+    private LoadTable(
+            List<NodeStatus> nodes,
+            List<Placement> placements,
+            CopyTable copies,
+            Map<String, Long> unaccountedBytesByNode,
+            boolean assumesMeanSize) {
+        this.unaccountedBytesByNode = unaccountedBytesByNode;
         this.copies = copies;
         racks = new Racks(nodes);
         nodes.forEach(node -> nodesByName.put(node.name(), node));
@@ -70,13 +78,22 @@ final class LoadTable {
     }
 
     /** A group of unknown size counts as empty, so that it causes no move. */
-    static LoadTable createForMoves(List<NodeStatus> nodes, List<Placement> placements, CopyTable copies) {
-        return new LoadTable(nodes, placements, copies, false);
+    static LoadTable createForMoves(
+            List<NodeStatus> nodes,
+            List<Placement> placements,
+            CopyTable copies,
+            Map<String, Long> unaccountedBytesByNode) {
+        return new LoadTable(nodes, placements, copies, unaccountedBytesByNode, false);
     }
 
     /** A group of unknown size counts as the mean, so that many new groups do not all go to the emptiest nodes. */
     static LoadTable createForNewGroups(List<NodeStatus> nodes, List<Placement> placements, CopyTable copies) {
-        return new LoadTable(nodes, placements, copies, true);
+        return new LoadTable(
+                nodes,
+                placements,
+                copies,
+                new UnaccountedBytesMeter().measureBytes(nodes, placements, copies, 0),
+                true);
     }
 
     static boolean isCandidate(NodeStatus node) {
@@ -173,7 +190,8 @@ final class LoadTable {
     }
 
     double computeLoad(NodeStatus node, long addedBytes) {
-        return (getTotals(node.name()).assignedBytes + addedBytes) / (double) Math.max(1, node.capacityBytes());
+        long byteCount = getTotals(node.name()).assignedBytes + unaccountedBytesByNode.getOrDefault(node.name(), 0L);
+        return (byteCount + addedBytes) / (double) Math.max(1, node.capacityBytes());
     }
 
     /**

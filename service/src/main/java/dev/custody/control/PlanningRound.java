@@ -17,13 +17,15 @@ final class PlanningRound {
     /**
      * @param overdueNodes the registered nodes that have been absent for longer than the repair delay, and are not in maintenance
      * @param waitingCopies the reports of the groups' primaries
+     * @param unaccountedBytesByNode the estimates of {@link UnaccountedBytesMeter}
      */
     record Input(
             List<NodeStatus> nodes,
             Set<String> overdueNodes,
             List<Placement> placements,
             List<StorageReport> reports,
-            List<WaitingCopy> waitingCopies) {}
+            List<WaitingCopy> waitingCopies,
+            Map<String, Long> unaccountedBytesByNode) {}
 
     private final Set<String> overdueNodes;
     private final CopyTable copies;
@@ -34,7 +36,7 @@ final class PlanningRound {
     PlanningRound(Input input) {
         overdueNodes = input.overdueNodes();
         copies = new CopyTable(input.placements(), input.reports(), input.waitingCopies());
-        loads = LoadTable.createForMoves(input.nodes(), input.placements(), copies);
+        loads = LoadTable.createForMoves(input.nodes(), input.placements(), copies, input.unaccountedBytesByNode());
         // The largest groups choose first, and the small ones then level the loads.
         placements = input.placements().stream()
                 .sorted(Comparator.comparingLong(copies::getGroupBytes).reversed())

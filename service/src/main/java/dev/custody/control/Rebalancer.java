@@ -3,6 +3,7 @@ package dev.custody.control;
 import static java.util.stream.Collectors.toSet;
 
 import dev.custody.model.Placement;
+import dev.custody.replication.WaitingCopy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ final class Rebalancer implements ControllerListener {
     private final RegionCaches caches;
     private final StorageReportReader reportReader;
     private final Duration repairDelay;
+    private final UnaccountedBytesMeter unaccountedBytesMeter = new UnaccountedBytesMeter();
 
     /** When this controller first saw each node absent outside a maintenance. A new controller starts over, which only delays a repair. */
     private final Map<String, Long> absenceStartNanos = new HashMap<>();
@@ -58,6 +60,7 @@ final class Rebalancer implements ControllerListener {
         ZooKeeper handle = StoreClient.findConnectedHandle(curator);
         if (!controlling || handle == null) {
             absenceStartNanos.clear();
+            unaccountedBytesMeter.clearEstimates();
             isPlanningDue = true;
             return;
         }
@@ -74,12 +77,15 @@ final class Rebalancer implements ControllerListener {
             isPlanningDue = true;
         }
         List<Placement> placements = caches.listPlacements();
+        List<StorageReport> reports = reportReader.fetchReports(Duration.ZERO);
+        List<WaitingCopy> waitingCopies = caches.collectWaitingCopies(placements);
+        Map<String, Long> unaccountedBytesByNode = unaccountedBytesMeter.measureBytes(
+                nodes, placements, new CopyTable(placements, reports, waitingCopies), System.nanoTime());
+        if (unaccountedBytesMeter.hasPendingCorrection()) {
+            isPlanningDue = true;
+        }
         var input = new PlanningRound.Input(
-                nodes,
-                overdueNodes,
-                placements,
-                reportReader.fetchReports(Duration.ZERO),
-                caches.collectWaitingCopies(placements));
+                nodes, overdueNodes, placements, reports, waitingCopies, unaccountedBytesByNode);
         if (input.equals(stableInput)) {
             return;
         }

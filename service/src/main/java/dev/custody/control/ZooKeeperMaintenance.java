@@ -227,7 +227,10 @@ record ZooKeeperMaintenance(
             return false;
         }
         LoadTable loads = LoadTable.createForMoves(
-                nodes, List.of(), new CopyTable(placements, reportReader.fetchReports(Duration.ZERO), List.of()));
+                nodes,
+                List.of(),
+                new CopyTable(placements, reportReader.fetchReports(Duration.ZERO), List.of()),
+                Map.of());
         return placements.stream()
                 .noneMatch(placement -> loads.listBestTargets(placement, List.of()).stream()
                         .anyMatch(target -> target.live() && loads.acceptsCopy(placement, target)));

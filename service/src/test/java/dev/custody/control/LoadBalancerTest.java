@@ -65,6 +65,45 @@ class LoadBalancerTest {
         }
     }
 
+    @Test
+    void relievesNodeWithOtherFilesAndRefillsItAfterTheirDeletion() {
+        var region = new PlacementSimulation(
+                6,
+                6,
+                CAPACITY_BYTES,
+                DoubleStream.generate(() -> 1e12).limit(100).toArray());
+        region.enableTemporaryFiles();
+        region.runUntilStable();
+
+        region.setOtherFileBytes("n0", CAPACITY_BYTES * 2 / 5);
+        region.runUntilStable();
+        assertThat(region.summarizeUsedFractions().getMin()).isBetween(0.2, 0.3);
+
+        region.setOtherFileBytes("n0", 0);
+        region.runUntilStable();
+        assertBalanced(region);
+    }
+
+    @Test
+    void stopsMovingBesideOtherFilesAndTemporaryFiles() {
+        for (long seed = 0; seed < 300; seed++) {
+            var random = new Random(seed);
+            int nodeCount = random.nextInt(4, 10);
+            int groupCount = random.nextInt(5, 30);
+            double maxBytes = random.nextDouble(0.1, 1.4) * CAPACITY_BYTES * nodeCount / 3 / groupCount;
+            var region = new PlacementSimulation(
+                    nodeCount,
+                    random.nextInt(1, 6),
+                    CAPACITY_BYTES,
+                    random.doubles(groupCount, 0, maxBytes).toArray());
+            region.enableTemporaryFiles();
+            region.setOtherFileBytes("n0", random.nextLong(CAPACITY_BYTES / 2));
+            region.setOtherFileBytes("n1", random.nextLong(CAPACITY_BYTES / 2));
+
+            assertThat(region.runUntilStable()).as("seed=%d", seed).isLessThan(region.sumStoredBytes());
+        }
+    }
+
     private static void assertBalanced(PlacementSimulation region) {
         DoubleSummaryStatistics fractions = region.summarizeUsedFractions();
         assertThat(fractions.getMax() - fractions.getAverage()).isLessThan(0.05);

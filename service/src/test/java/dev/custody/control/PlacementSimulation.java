@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.StoredCopy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -22,14 +23,20 @@ final class PlacementSimulation {
     private static final double MEAN_GROUP_BYTES = 500e9;
     private static final double MAX_GROUP_BYTES = 40e12;
     private static final int MAX_ROUND_COUNT = 300;
+    private static final Duration ROUND_INTERVAL = Duration.ofMinutes(1);
 
     private final Map<String, String> racksByNode = new LinkedHashMap<>();
     private final Map<UUID, Placement> placements = new LinkedHashMap<>();
     private final Map<UUID, Long> bytesByGroup = new HashMap<>();
+    private final Map<String, Long> otherFileBytesByNode = new HashMap<>();
+    private final Map<String, Long> temporaryBytesByNode = new HashMap<>();
+    private final UnaccountedBytesMeter meter = new UnaccountedBytesMeter();
     private final Random random = new Random(0);
     private final long capacityBytes;
     private final int rackCount;
     private int nextNodeIndex;
+    private long nowNanos;
+    private boolean hasTemporaryFiles;
 
     /** The groups are placed while they are empty, and then have {@code groupBytes}. */
     PlacementSimulation(int nodeCount, int rackCount, long capacityBytes, double[] groupBytes) {
@@ -90,8 +97,13 @@ final class PlacementSimulation {
         for (int roundIndex = 0; ; roundIndex++) {
             assertThat(roundIndex).isLessThan(MAX_ROUND_COUNT);
             List<StorageReport> reports = listReports();
+            List<NodeStatus> nodes = listNodes(reports);
+            List<Placement> placementList = List.copyOf(placements.values());
+            nowNanos += ROUND_INTERVAL.toNanos();
+            Map<String, Long> unaccountedBytesByNode = meter.measureBytes(
+                    nodes, placementList, new CopyTable(placementList, reports, List.of()), nowNanos);
             List<Placement> changes = ReplicaPlanner.planChanges(new PlanningRound.Input(
-                    listNodes(reports), Set.of(), List.copyOf(placements.values()), reports, List.of()));
+                    nodes, Set.of(), placementList, reports, List.of(), unaccountedBytesByNode));
             for (Placement change : changes) {
                 Placement previous = placements.put(change.groupId(), change);
                 if (change.replicas().stream()
@@ -102,10 +114,34 @@ final class PlacementSimulation {
             List<Placement> moving = placements.values().stream()
                     .filter(placement -> !placement.formerReplicas().isEmpty())
                     .toList();
-            if (changes.isEmpty() && moving.isEmpty()) {
+            if (changes.isEmpty() && moving.isEmpty() && !meter.hasPendingCorrection()) {
                 return copiedBytes;
             }
             moving.stream().filter(_ -> random.nextBoolean()).forEach(this::completeCopies);
+            temporaryBytesByNode.clear();
+            if (hasTemporaryFiles) {
+                moving.forEach(this::addTemporaryBytes);
+            }
+        }
+    }
+
+    /** From now on, partial images use space, and so does a deleted copy for one round. No report lists either. */
+    void enableTemporaryFiles() {
+        hasTemporaryFiles = true;
+    }
+
+    void setOtherFileBytes(String nodeName, long byteCount) {
+        otherFileBytesByNode.put(nodeName, byteCount);
+    }
+
+    private void addTemporaryBytes(Placement previous) {
+        Placement current = placements.get(previous.groupId());
+        long groupBytes = bytesByGroup.get(previous.groupId());
+        for (String name : previous.listHolders()) {
+            if (!current.hasMember(name)) {
+                temporaryBytesByNode.merge(
+                        name, previous.hasMember(name) ? groupBytes : random.nextLong(groupBytes + 1), Long::sum);
+            }
         }
     }
 
@@ -156,7 +192,12 @@ final class PlacementSimulation {
                         "",
                         "",
                         capacityBytes,
-                        capacityBytes - sumBytes(report),
+                        capacityBytes
+                                - sumBytes(report)
+                                - otherFileBytesByNode.getOrDefault(
+                                        report.node().name(), 0L)
+                                - temporaryBytesByNode.getOrDefault(
+                                        report.node().name(), 0L),
                         0,
                         0,
                         List.of()))

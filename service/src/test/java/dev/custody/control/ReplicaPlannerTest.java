@@ -7,10 +7,12 @@ import dev.custody.model.Placement;
 import dev.custody.replication.StoredCopy;
 import dev.custody.replication.WaitingCopy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -20,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaPlannerTest {
     private static final long CAPACITY_BYTES = 1000L << 20;
@@ -100,7 +101,6 @@ class ReplicaPlannerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a node's load counts only its replicas' bytes", withExceptions = AssertionError.class)
     void relievesNodeThatOtherFilesHaveFilledAndDoesNotRefillIt() {
         createRegion(5, 100);
         placements.values().forEach(placement -> copyBytesByGroup.put(placement.groupId(), MIB));
@@ -130,6 +130,20 @@ class ReplicaPlannerTest {
         runUntilStable();
 
         assertThat(countReplicas("n0")).isBetween(18L, 21L);
+    }
+
+    @Test
+    void movesNothingOnSharedVolumeUntilNodeIsAdded() {
+        createRegion(5, 100);
+        // The nodes measure the volume at different times.
+        IntStream.range(0, 5)
+                .forEach(index -> putNode("n" + index, true, false, CAPACITY_BYTES, (250 + 10L * index) * MIB));
+        assertThat(planChanges()).isEmpty();
+
+        putNode("n5", true, false, CAPACITY_BYTES, 250 * MIB);
+        runUntilStable();
+
+        assertThat(countReplicas("n5")).isBetween(47L, 50L);
     }
 
     @Test
@@ -464,9 +478,12 @@ class ReplicaPlannerTest {
             copyBytesByGroup.clear();
         }
 
-        runUntilStable();
-
+        planChanges().forEach(this::completeChange);
         assertThat(placements.get("g0").replicas()).containsExactly("n1", "n2", expectedNode);
+
+        // Half of n0's volume is unaccounted bytes.
+        runUntilStable();
+        assertThat(placements.get("g0").replicas()).containsExactly("n1", "n2", "n4");
     }
 
     @Test
@@ -502,6 +519,81 @@ class ReplicaPlannerTest {
         reportStoredCopy("g0", "n4", 200);
 
         assertThat(planChanges()).isEmpty();
+    }
+
+    /** No copy finishes here, so a rule that undoes another's change never ends. */
+    @Test
+    void stopsChangingUnfinishedRepairAndGivesOnlyCopyLiveTarget() {
+        for (long seed = 0; seed < 20_000; seed++) {
+            var region = new ReplicaPlannerTest();
+            region.createRandomRepair(new Random(seed));
+            region.assertRepairIsStable("seed=" + seed);
+        }
+    }
+
+    private void createRandomRepair(Random random) {
+        createLargeGroups(1, 600, 600);
+        assignRacks(6, random.nextInt(1, 7));
+        List<String> names = new ArrayList<>(racksByNode.keySet());
+        for (String name : names) {
+            boolean isLive = random.nextInt(3) > 0;
+            putNode(name, isLive, random.nextInt(7) == 0, 800 * MIB, random.nextLong(100, 500) * MIB);
+            if (!isLive && random.nextBoolean()) {
+                overdueNodes.add(name);
+            }
+            if (random.nextInt(3) == 0) {
+                reportStoredCopy("g0", name, random.nextBoolean() ? 200 : random.nextLong(200));
+            }
+        }
+        for (int moveIndex = 0; moveIndex < 2; moveIndex++) {
+            Collections.shuffle(names, random);
+            Placement placement = placements.get("g0");
+            storePlacement(
+                    placement.withReplicas("n0", List.copyOf(names.subList(0, 3))),
+                    placement.replicas().subList(0, random.nextInt(2, 4)));
+        }
+    }
+
+    private void assertRepairIsStable(String description) {
+        List<List<String>> history = new ArrayList<>();
+        List<Placement> changes;
+        do {
+            Placement placement = placements.get("g0");
+            history.add(placement.replicas());
+            assertThat(history)
+                    .as(
+                            "%s, inSync=%s, nodes=%s, storedBytes=%s",
+                            description, placement.inSync(), nodes, storedBytesByNode)
+                    .hasSizeLessThan(12);
+            waitingCopies.clear();
+            for (String name : placement.replicas()) {
+                long storedBytes =
+                        storedBytesByNode.getOrDefault(name, Map.of()).getOrDefault(placement.groupId(), 0L);
+                if (nodes.get(name).live() && LoadTable.computeUsableBytes(nodes.get(name)) + storedBytes < 232 * MIB) {
+                    reportWaitingCopy("g0", name, 200);
+                }
+            }
+            changes = planChanges();
+            changes.forEach(change -> placements.put(change.groupName(), change));
+        } while (!changes.isEmpty());
+
+        Placement result = placements.get("g0");
+        List<NodeStatus> liveNodes =
+                nodes.values().stream().filter(NodeStatus::live).toList();
+        List<NodeStatus> targets = liveNodes.stream()
+                .filter(node -> !result.hasMember(node.name()))
+                .toList();
+        if (liveNodes.size() - targets.size() == 1
+                && targets.stream()
+                        .anyMatch(node -> !node.draining() && LoadTable.computeUsableBytes(node) >= 232 * MIB)) {
+            assertThat(targets)
+                    .as(
+                            "%s, history=%s, inSync=%s, storedBytes=%s",
+                            description, history, result.inSync(), storedBytesByNode)
+                    .filteredOn(node -> result.replicas().contains(node.name()))
+                    .anyMatch(node -> waitingCopies.stream()
+                            .noneMatch(copy -> copy.nodeName().equals(node.name())));
+        }
     }
 
     private void reportStoredCopy(String groupName, String nodeName, long storedMib) {
@@ -574,15 +666,16 @@ class ReplicaPlannerTest {
     }
 
     private List<Placement> planChanges() {
+        List<NodeStatus> nodeList = List.copyOf(nodes.values());
+        List<Placement> placementList = List.copyOf(placements.values());
+        List<StorageReport> reports = nodeList.stream()
+                .filter(node -> node.live() && !unreportedNodes.contains(node.name()))
+                .map(node -> createReport(node.name()))
+                .toList();
+        Map<String, Long> unaccountedBytesByNode = new UnaccountedBytesMeter()
+                .measureBytes(nodeList, placementList, new CopyTable(placementList, reports, waitingCopies), 0);
         return ReplicaPlanner.planChanges(new PlanningRound.Input(
-                List.copyOf(nodes.values()),
-                overdueNodes,
-                List.copyOf(placements.values()),
-                nodes.values().stream()
-                        .filter(node -> node.live() && !unreportedNodes.contains(node.name()))
-                        .map(node -> createReport(node.name()))
-                        .toList(),
-                waitingCopies));
+                nodeList, overdueNodes, placementList, reports, waitingCopies, unaccountedBytesByNode));
     }
 
     private StorageReport createReport(String nodeName) {
