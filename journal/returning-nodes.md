@@ -22,6 +22,10 @@ empty for those seconds, and would be sent other groups.
 
 With this rule, the same run made no full copy, and all groups had three copies within 15 s of the start (one run).
 
+A property test of 20,000 random repairs then found two cycles that reading the rules had missed. In both, no in-sync member had reported, so the
+group's size was known only while a primary reported a waiting copy. Without a size the copy fitted anywhere and moved to a node without space; with it,
+the copy moved back. The first fix, in the rule for returns alone, left the cycle through the rule for full replicas. Both now wait for a member's report.
+
 ## One copy left
 
 Such a group acknowledges no write, so waiting for `repair_delay` was an outage of 5 minutes. One absent replica is now replaced at once, and

@@ -42,7 +42,7 @@ final class ReplicaPlanner {
     /** A former replica needs only the changes that it missed, whereas its successor needs the whole group. */
     private Placement reuseFormerReplica(Placement placement) {
         return returnToFormerReplica(placement, (source, former) -> {
-            if (!copies.hasCompleteCopy(placement, former.name())) {
+            if (!hasReportingMember(placement) || !copies.hasCompleteCopy(placement, former.name())) {
                 return false;
             } else if (round.isLost(source)) {
                 return canCatchUp(placement, former);
@@ -105,6 +105,7 @@ final class ReplicaPlanner {
         return replaceReplica(
                 placement,
                 name -> placement.primary() != null
+                        && hasReportingMember(placement)
                         && loads.testNode(name, node -> node.live() && !LoadTable.hasSpace(node))
                         && !placement.hasMember(name),
                 (_, target) -> loads.acceptsCopy(placement, target));
@@ -210,6 +211,11 @@ final class ReplicaPlanner {
     private boolean isBlockedBySpace(Placement placement, String nodeName) {
         return copies.isWaiting(placement, nodeName)
                 && loads.testNode(nodeName, node -> !loads.fitsCopy(placement, node));
+    }
+
+    /** Without one, nothing can be copied, and the group's size is unknown, so that it would seem to fit on any node. */
+    private boolean hasReportingMember(Placement placement) {
+        return placement.inSync().stream().anyMatch(member -> copies.hasReported(member.name()));
     }
 
     private boolean lacksCopy(Placement placement) {
