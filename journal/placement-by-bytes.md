@@ -43,6 +43,7 @@ The argument above holds while that term does not change with the moves, which i
 | Source of error | Treatment |
 |---|---|
 | A shared volume, or a file system's own overhead | The lowest fraction of any node is subtracted from each measurement. Left in, it would raise the mean load, and with it the margin, so that an added node would stay underfilled |
+| Copies that use more space than they report | The lowest overhead of any node for each copy, or for each stored byte, is not counted either. The first version lacked this, and took the 14.3 TB that the four-node reproduction charges for each replica for other files |
 | Logs and metadata of copies; nodes that measure at different times | The lower bound is 5% of the volume below the measurement |
 | A partial image, which may last hours | The lower bound excludes the whole image, and the upper bound none of it. The estimate changes only when it is outside the bounds |
 | A deleted copy that is not yet freed; reports of different ages | A correction must be required for 5 minutes, and then the smallest one of that time applies |
@@ -51,7 +52,8 @@ Two alternatives were rejected without being built. Counting the bytes only belo
 refilled. Always using the lower bound hides each incoming copy from its target's load, so the target takes too many.
 
 A new controller accepts its first measurement, so one that starts while a large copy is being freed can make needless moves for 5 minutes. So can a
-deletion that takes longer than that. In 300 simulated regions of 4 to 9 nodes with other files, partial images and late deletions, all moves ended.
+deletion that takes longer than that. A copy whose own unreported overhead exceeds 5% of a volume is outside the argument, and could move every 5 minutes.
+In 300 simulated regions of 4 to 9 nodes with other files, partial images and late deletions, all moves ended.
 This has not been measured on real volumes.
 
 `redirectsWaitingDrainAndCancelsWaitingMove` gives its origin a volume that is half unaccounted bytes. It still requires the move to be

@@ -49,6 +49,10 @@ final class CopyTable {
         return copiesByNode.containsKey(nodeName);
     }
 
+    int countCopies(String nodeName) {
+        return copiesByNode.getOrDefault(nodeName, Map.of()).size();
+    }
+
     long sumStoredBytes(String nodeName) {
         return copiesByNode.getOrDefault(nodeName, Map.of()).values().stream()
                 .mapToLong(StoredCopy::byteCount)

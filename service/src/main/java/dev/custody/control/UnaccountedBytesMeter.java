@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
- * Estimates the used bytes of each node's volume that its copies do not account for, beyond the fraction that all nodes have. A
+ * Estimates the used bytes of each node's volume that its copies do not account for, beyond the overhead that all nodes have. A
  * measurement only bounds them, and an estimate changes only to the nearest value within the bounds, so that a move of a replica
  * does not disturb it. See journal/placement-by-bytes.md.
  */
@@ -41,14 +41,23 @@ final class UnaccountedBytesMeter {
     Map<String, Long> measureBytes(
             List<NodeStatus> nodes, List<Placement> placements, CopyTable copies, long nowNanos) {
         List<Bounds> allBounds = computeBounds(nodes, placements, copies);
-        double minCommonFraction = findLowestFraction(allBounds, Bounds::minBytes);
-        double maxCommonFraction = findLowestFraction(allBounds, Bounds::maxBytes) + TOLERANCE_FRACTION;
+        var minCommonBytes = computeCommonBytes(allBounds, Bounds::minBytes, NodeStatus::capacityBytes);
+        // An overhead of each copy or stored byte would move with a replica.
+        List<ToLongFunction<NodeStatus>> overheads = List.of(
+                computeCommonBytes(allBounds, Bounds::maxBytes, NodeStatus::capacityBytes),
+                computeCommonBytes(allBounds, Bounds::maxBytes, node -> copies.countCopies(node.name())),
+                computeCommonBytes(allBounds, Bounds::maxBytes, node -> copies.sumStoredBytes(node.name())));
         Map<String, Estimate> estimates = new HashMap<>();
         Map<String, Long> bytesByNode = new HashMap<>();
         for (Bounds bounds : allBounds) {
             NodeStatus node = bounds.node();
-            long minBytes = Math.max(0, bounds.minBytes() - (long) (maxCommonFraction * node.capacityBytes()));
-            long maxBytes = Math.max(0, bounds.maxBytes() - (long) (minCommonFraction * node.capacityBytes()));
+            long overheadBytes = overheads.stream()
+                    .mapToLong(overhead -> overhead.applyAsLong(node))
+                    .max()
+                    .orElseThrow();
+            long minBytes =
+                    Math.max(0, bounds.minBytes() - overheadBytes - (long) (TOLERANCE_FRACTION * node.capacityBytes()));
+            long maxBytes = Math.max(0, bounds.maxBytes() - minCommonBytes.applyAsLong(node));
             Estimate estimate = estimatesByNode
                     .getOrDefault(node.name(), new Estimate(minBytes, 0, nowNanos))
                     .applyBounds(minBytes, maxBytes, nowNanos);
@@ -87,11 +96,14 @@ final class UnaccountedBytesMeter {
                 .toList();
     }
 
-    private static double findLowestFraction(List<Bounds> allBounds, ToLongFunction<Bounds> getBytes) {
-        return allBounds.stream()
-                .mapToDouble(bounds -> getBytes.applyAsLong(bounds)
-                        / (double) Math.max(1, bounds.node().capacityBytes()))
+    /** Returns each node's share of the bytes that all nodes have in proportion to their weights. */
+    private static ToLongFunction<NodeStatus> computeCommonBytes(
+            List<Bounds> allBounds, ToLongFunction<Bounds> getBytes, ToLongFunction<NodeStatus> getWeight) {
+        double lowestRatio = allBounds.stream()
+                .mapToDouble(bounds -> getBytes.applyAsLong(bounds) / (double) getWeight.applyAsLong(bounds.node()))
+                .filter(Double::isFinite)
                 .min()
                 .orElse(0);
+        return node -> Math.round(lowestRatio * getWeight.applyAsLong(node));
     }
 }

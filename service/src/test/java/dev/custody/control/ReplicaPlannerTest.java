@@ -147,6 +147,16 @@ class ReplicaPlannerTest {
     }
 
     @Test
+    void movesNothingIfEveryCopyUsesMoreSpaceThanItReports() {
+        createRegion(4, 7);
+        List.copyOf(nodes.keySet())
+                .forEach(name ->
+                        putNode(name, true, false, 94_000 * MIB, (94_000 - 14_300 * countReplicas(name)) * MIB));
+
+        assertThat(planChanges()).isEmpty();
+    }
+
+    @Test
     void spreadsPrimariesOfBusyGroupsWithoutCopying() {
         createRegion(3, 30);
         List<UUID> busyGroups = placements.values().stream()
