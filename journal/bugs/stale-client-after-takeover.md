@@ -73,3 +73,6 @@ Five directed tests wrote to `GROUP/DISK` after a replacement while their own ea
 
 At first the simulator's stale write occurred in only 11 of 150 seeds, because random steps seldom fail back while one client lives. The client now attaches
 before the first stand-down, and half of the seeds begin with a takeover. That gives 108 of about 180 runs, and a refused reuse of a name in 26.
+
+`StaleClient` at first sent `DISC` on its old connection while its reconnected ones had writes in flight. In one of the operations scenario's seeds, three of them then succeeded, as they may
+once the entry is gone, and fenced the workload's older connection on that node. It now awaits their answers first, so they must fail too. No assertion changed.

@@ -67,7 +67,7 @@ final class FailoverTest {
         checkHandover(pair, pair.south, pair.north, image);
         assertThat(pair.north.awaitDetail(GROUP_NAME).history())
                 .extracting(event -> event.action() + " " + event.epoch() + " " + event.requestId())
-                .containsExactly("create 1 ", "failover 1 north-0", "takeover 3 south-0");
+                .containsExactly("create 1 apply", "failover 1 north-0", "takeover 3 south-0");
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -137,6 +138,7 @@ final class StaleClient {
                         .drawDuration(MIN_ATTACHED_DURATION, MAX_ATTACHED_DURATION)
                         .toMillis();
         private final List<Job> clearingJobsBeforeAttach = listClearingJobs();
+        private final List<SimulatedNode.NodeProcess> unansweredWriteGateways = new ArrayList<>();
         private Detail afterAttach;
         private DiskHandle handle;
         private boolean isStale;
@@ -152,6 +154,9 @@ final class StaleClient {
 
         void handleDetail(Detail detail, boolean isAfterAttach) {
             if (scheduler.getTimeMillis() >= endMillis) {
+                if (hasUnansweredWrite()) {
+                    return;
+                }
                 boolean isKilled =
                         scheduler.getRandom().nextBoolean() || gateway.loop().isKilled();
                 endSession(isKilled ? DiskHandle::abortHandle : DiskHandle::closeHandle);
@@ -167,9 +172,21 @@ final class StaleClient {
 
         void endSession(Consumer<DiskHandle> close) {
             session = null;
-            if (handle != null) {
+            closeAfterWrites(close);
+        }
+
+        /** DISC or a clear says that the guest has stopped, after which a write that is still in flight may succeed. */
+        private void closeAfterWrites(Consumer<DiskHandle> close) {
+            if (hasUnansweredWrite()) {
+                scheduler.schedule(POLL_INTERVAL, () -> closeAfterWrites(close));
+            } else if (handle != null) {
                 gateway.loop().execute(() -> close.accept(handle));
             }
+        }
+
+        private boolean hasUnansweredWrite() {
+            return unansweredWriteGateways.stream()
+                    .anyMatch(process -> !process.loop().isKilled());
         }
 
         private void checkDetail(Detail detail) {
@@ -196,7 +213,9 @@ final class StaleClient {
                     newHandle.closeHandle();
                     return;
                 }
+                unansweredWriteGateways.add(newGateway);
                 newHandle.writeData(GroupOracle.CHECKED_BYTES, new byte[] {1}, error -> {
+                    unansweredWriteGateways.remove(newGateway);
                     newHandle.closeHandle();
                     hasRefusedWrite |= error == DiskError.STALE_CLIENTS;
                     assertThat(error != null || !equals(session) || mayBeCleared())
