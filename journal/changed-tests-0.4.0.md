@@ -1,6 +1,6 @@
 # Are the tests that changed for 0.4.0 as strict as before?
 
-This is a model's independent reading of the changes from 0.3.0 (39542fc8) to a600d369 in the existing tests, oracles, history checker, models and planted bugs.
+This is a model's independent reading of the changes from 0.3.0 (39542fc8) to 887da313 in the existing tests, oracles, history checker, models and planted bugs.
 The reader wrote none of them. A verdict rests on reading unless it names a run. No seed or seed count changed, and the two earlier Spin models changed only in comments.
 
 ## Weaker, and restored
@@ -8,7 +8,7 @@ The reader wrote none of them. A verdict rests on reading unless it names a run.
 | Test | What the change had dropped | Result with the check restored |
 |---|---|---|
 | `ShardMemoryTest` | The queue depths beside three stalled groups fell from 9 and 6 to 1 and 1 | **Failed: a regression.** A request that the pressure threshold delayed was no waiter of the pool, so nothing was reclaimed. ca01d240 fixes it by a share rule, with depths of 21 and 14 |
-| `ReplicaPlannerTest` | A node with 9% free space gave away 20 of its 60 replicas. The replacement covered only a node that its own replicas fill | **Failed:** no replica moves. The [new placement](placement-by-bytes.md) had accepted that cost. The check was added as an expected failure |
+| `ReplicaPlannerTest` | A node with 9% free space gave away 20 of its 60 replicas. The replacement covered only a node that its own replicas fill | **Failed:** no replica moves. The [new placement](placement-by-bytes.md) had accepted that cost. 4a9dd0a7 counts those bytes, and leaves the restored assertions unchanged |
 | `WriteBudgetTest` | Three of its four cases had no port: 32 MiB at once beside one stalled group, 16 MiB at once beside many, and a repeated release | Pass, in `FairShareTest` and `CreditPoolTest` |
 | `RepairTest`, slow rebuild | It counted only full copies, so any number of incremental ones passed | Passes with at most one |
 | `BackupCopiesTest.omitsNoChangeInCopyWithoutFork` | The copy jobs no longer had to end | The second job ends as `done`. The test now blocks the first one's fork on purpose |
@@ -43,6 +43,9 @@ The reader wrote none of them. A verdict rests on reading unless it names a run.
 | `SlowNodeResyncTest` | Three split groups instead of one, with the same limits |
 | `BulkPayloadTest`, `ReadCreditsTest` | Entries no longer wait for a flush, and reads are no longer refused. Both assert the new behaviour exactly |
 | `ChangeRequestsTest`, `IdleCopyTest`, `ServerResultsTest`, `GroupVerifyCommandTest`, `LogRetentionTest`, `BulkFilesTest`, `UnreadableRangesTest`, `InvalidUseTest`, `DamageUnderWritesTest` | Set-up or interfaces changed |
+| The simulator's `StaleClient` | It sends DISC only after its writes are answered. The assertion is unchanged, and applies to more writes |
+| `FailoverTest`, `EventLoopBlockingTest` | The first still compares the whole history, in which a creation now has a request ID. The second reads one more hole |
+| `ReplicaPlannerTest.redirectsWaitingDrainAndCancelsWaitingMove` | It expects the same node after the first round, and then an exact final placement that counts other files |
 | File and space counts in the storage tests | They grow by exactly the second manifest |
 | Reproduction script `returning_node_keeps_abandoned_log` | It adds one `attachment clear` |
 | Reproduction script `fenced_guest_disconnects_tools` | It drops the tool's write, which is now refused. The read still detects a closed connection |
