@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,12 +74,15 @@ class ProtectionContinuityTest {
         pair.findPrimary(pair.north).crash();
 
         // A call through a random node could try the crashed one until the first 4 s have passed.
-        CompletableFuture<Status> firstStatus = follower.getProcess()
-                .client()
-                .call(Names.deriveGroupId(GROUP_NAME), new GroupRequest.GetStatus(), Site.RECOVERY_TIMEOUT);
-        pair.scheduler.runUntil("the new primary answers", firstStatus::isDone, Site.RECOVERY_TIMEOUT);
-        assertThat(firstStatus.join().protection()).isEqualTo(Protection.UNKNOWN);
-        assertThat(sampleStatuses(3))
+        Supplier<Status> readStatus = () -> {
+            CompletableFuture<Status> status = follower.getProcess()
+                    .client()
+                    .call(Names.deriveGroupId(GROUP_NAME), new GroupRequest.GetStatus(), Site.RECOVERY_TIMEOUT);
+            pair.scheduler.runUntil("the new primary answers", status::isDone, Site.RECOVERY_TIMEOUT);
+            return status.join();
+        };
+        assertThat(readStatus.get().protection()).isEqualTo(Protection.UNKNOWN);
+        assertThat(sampleStatuses(3, readStatus))
                 .extracting(Status::protection)
                 .containsOnly(Protection.UNKNOWN, Protection.PEER_UNREACHABLE);
         assertThat(sampleStatuses(10)).extracting(Status::protection).containsOnly(Protection.PEER_UNREACHABLE);
@@ -100,10 +104,14 @@ class ProtectionContinuityTest {
     }
 
     private List<Status> sampleStatuses(int seconds) {
+        return sampleStatuses(seconds, () -> pair.north.awaitStatus(GROUP_NAME));
+    }
+
+    private List<Status> sampleStatuses(int seconds, Supplier<Status> readStatus) {
         List<Status> statuses = new ArrayList<>();
         long endMillis = pair.scheduler.getTimeMillis() + seconds * 1000L;
         while (pair.scheduler.getTimeMillis() < endMillis) {
-            statuses.add(pair.north.awaitStatus(GROUP_NAME));
+            statuses.add(readStatus.get());
             pair.scheduler.runFor(SAMPLE_INTERVAL);
         }
         return statuses;
