@@ -12,6 +12,7 @@ import dev.custody.storage.layer.RewriteTask;
 import dev.custody.storage.layer.Run;
 import dev.custody.storage.log.WriteAheadLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +57,10 @@ public final class Maintenance {
     /** More groups are planned while the small rewrites have less than this fraction of a checkpoint left. */
     private static final int QUEUED_INPUT_DIVISOR = 8;
 
+    /** A rewrite that lacked space. Another one may have held that only briefly, so it is retried at either threshold. */
+    private record RefusedTask(RewriteTarget group, RewriteTask task, long retryUsableBytes, long retryMillis) {}
+
+    private final List<RefusedTask> refusedTasks = new ArrayList<>();
     private final StorageContext context;
     private final ShardLoad load;
     private final Collection<? extends RewriteTarget> groups;
@@ -227,7 +232,18 @@ public final class Maintenance {
         return GarbageFiles.Policy.DELETE_SLOWLY;
     }
 
+    private void retryRefusedTasks() {
+        long usableBytes = load.space().getMaintenanceBytes();
+        long nowMillis = context.loop().getMonotonicMillis();
+        Predicate<RefusedTask> isDue =
+                refused -> usableBytes >= refused.retryUsableBytes() || nowMillis >= refused.retryMillis();
+        List<RefusedTask> dueTasks = refusedTasks.stream().filter(isDue).toList();
+        refusedTasks.removeIf(isDue);
+        dueTasks.forEach(refused -> retryTask(refused.group(), refused.task()));
+    }
+
     private void runPeriodicCheck() {
+        retryRefusedTasks();
         reclaimer.startRoundIfDue();
         context.files().setGarbagePolicy(chooseGarbagePolicy());
         if (!smallRewrites.isEmpty() || !largeRewrites.isEmpty()) {
@@ -266,11 +282,15 @@ public final class Maintenance {
                 rewrite.installBase(base);
                 continueGroup(rewrite);
             }
-            case Rewrite.Outcome.OutOfSpace(boolean wasStarted) -> {
+            case Rewrite.Outcome.OutOfSpace(boolean wasStarted, long usableBytes) -> {
                 if (wasStarted && task instanceof RewriteTask.Fold) {
                     group.getPlanner().recordInterruptedFold(task);
                 }
-                context.loop().schedule(RETRY_DELAY, () -> retryTask(group, task));
+                refusedTasks.add(new RefusedTask(
+                        group,
+                        task,
+                        usableBytes + context.options().checkpointBytes(),
+                        context.loop().getMonotonicMillis() + RETRY_DELAY.toMillis()));
             }
             // The inputs stay in place, and stay claimed: a retry would meet the same damage.
             case Rewrite.Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);

@@ -45,7 +45,7 @@ final class Rewrite {
 
         record Folded(Base base) implements Outcome {}
 
-        record OutOfSpace(boolean wasStarted) implements Outcome {}
+        record OutOfSpace(boolean wasStarted, long usableBytes) implements Outcome {}
 
         record Failed(CorruptDataException damage) implements Outcome {}
 
@@ -181,7 +181,7 @@ final class Rewrite {
             boolean isFirstBatch = scan.getAddress() == 0;
             long sliceBytes = computeSliceBytes(usableBytes);
             if (isFirstBatch && Math.min(inputBytes, sliceBytes) > usableBytes && measurePeakBytes() > usableBytes) {
-                outcome = new Outcome.OutOfSpace(false);
+                outcome = new Outcome.OutOfSpace(false, usableBytes);
                 return 0;
             }
             MergeScan.Step step = scan.advance(
@@ -189,7 +189,7 @@ final class Rewrite {
                     maxBlockCount);
             long dataBlockCount = step.countDataBlocks();
             if (dataBlockCount * BLOCK_BYTES > usableBytes) {
-                outcome = new Outcome.OutOfSpace(!isFirstBatch);
+                outcome = new Outcome.OutOfSpace(!isFirstBatch, usableBytes);
                 return 0;
             }
             destination.writer().accept(step);

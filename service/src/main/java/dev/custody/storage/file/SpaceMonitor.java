@@ -75,7 +75,16 @@ public final class SpaceMonitor {
     /** Blocks, and returns the space that a fold or compaction may use. The other half of the reserve stays free for checkpoints. */
     public long measureMaintenanceBytes() {
         Measurement space = measureSpace();
-        return Math.max(0, space.freeBytes() - space.reservedBytes() / 2);
+        return computeMaintenanceBytes(space.freeBytes(), space.reservedBytes());
+    }
+
+    /** Like {@link #measureMaintenanceBytes}, from the last measurement. */
+    public long getMaintenanceBytes() {
+        return computeMaintenanceBytes(freeBytes, reservedBytes);
+    }
+
+    private static long computeMaintenanceBytes(long freeBytes, long reservedBytes) {
+        return Math.max(0, freeBytes - reservedBytes / 2);
     }
 
     private void measureIfDue() {
