@@ -20,6 +20,7 @@ import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.List;
@@ -77,13 +78,8 @@ final class GroupReplica implements StateMachine {
                 shard.branchBudget().recordResyncChunk();
             }
         }
-        if (command instanceof GroupCommand.RebuildReplicas(List<String> nodeNames)
-                && nodeNames.contains(
-                        shard.context().regionNetwork().getLocalNode().name())) {
-            shard.store()
-                    .openGroup(groupId)
-                    .reportDamage(new CorruptDataException(
-                            "an operator has requested its rebuild at index=" + entry.index()));
+        if (command instanceof GroupCommand.RebuildReplicas(List<String> nodeNames)) {
+            applyRebuild(nodeNames, entry.index());
         }
         notifyFailpoints(command);
         state.apply(entry.index(), command, new EntryEditor(layers, entry));
@@ -220,6 +216,15 @@ final class GroupReplica implements StateMachine {
         @Override
         public void writeBlocks(long layerId) {
             layers.writeBlocks(layerId, entry);
+        }
+    }
+
+    private void applyRebuild(List<String> nodeNames, long index) {
+        GroupStore store = shard.store().openGroup(groupId);
+        // An incremental image would take a named replica that is absent past this entry, with its wrong blocks.
+        store.getChanges().restartAt(index);
+        if (nodeNames.contains(shard.context().regionNetwork().getLocalNode().name())) {
+            store.reportDamage(new CorruptDataException("an operator has requested its rebuild at index=" + index));
         }
     }
 }

@@ -33,7 +33,7 @@ final class FollowerProgress {
     private final NodeId node;
     private final long startTick;
     private final PayloadTracker payloads;
-    private final CatchUpPacer pacer = new CatchUpPacer();
+    private final CatchUpPacer pacer;
     private final RepairMeter meter;
     private long sessionId;
     private @Nullable LogSender logSender;
@@ -62,6 +62,7 @@ final class FollowerProgress {
         this.node = node;
         store = primary.getCopy().getStore();
         log = store.getLog();
+        pacer = new CatchUpPacer(log::estimateBytes, log::getLastIndex);
         meter = new RepairMeter(context.loop());
         startTick = context.getTickCount();
         payloads = new PayloadTracker(context, node);
@@ -348,11 +349,10 @@ final class FollowerProgress {
         } else if (context.getTickCount() >= nextDiscardTick
                 && primary.getFollowers().isCopyDispensable(node)) {
             nextDiscardTick = context.getTickCount() + DISCARD_INTERVAL_TICKS;
+            // Without its copy, the follower needs a full image, however few changes it lacks now.
+            long requiredBytes = computeRequiredBytes(false) + Math.max(0, store.estimateCopyBytes() - stagedBytes);
             context.outbox()
-                    .send(
-                            node,
-                            new DiscardCopy(
-                                    primary.getGroupId(), primary.getTerm(), sessionId, computeRequiredBytes(true)));
+                    .send(node, new DiscardCopy(primary.getGroupId(), primary.getTerm(), sessionId, requiredBytes));
         }
     }
 }

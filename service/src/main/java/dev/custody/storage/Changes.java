@@ -12,6 +12,9 @@ public interface Changes {
     /** Keeps the changes after the applied index apart from the earlier ones, which makes a copy since then smaller. */
     void pinAppliedIndex();
 
+    /** Forgets the changes up to {@code index}, at which the tree has no other layers than now. No image then extends an older copy. */
+    void restartAt(long index);
+
     /** Lists the last applied entry of each tracked term. */
     List<LogPosition> listTermEnds();
 

@@ -39,7 +39,7 @@ class CatchUpTest extends GroupFixture {
 
     @Test
     void limitsCommitsOnlyWhileJoinerAdvancesWithoutGaining() {
-        var pacer = new CatchUpPacer();
+        var pacer = new CatchUpPacer((previousIndex, lastIndex) -> lastIndex - previousIndex, () -> 2000);
         for (int tick = 0; tick <= 40; tick++) {
             pacer.recordProgress(tick, 1 + 3L * tick, 1000 + 2L * tick);
         }
@@ -52,6 +52,18 @@ class CatchUpTest extends GroupFixture {
         assertThat(pacer.computeMaxCommitIndex()).isEqualTo(1165);
 
         pacer.recordProgress(93, 171, 1165);
+        assertThat(pacer.computeMaxCommitIndex()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void doesNotLimitSmallWritesWhileJoinerGainsInBytes() {
+        // The entries up to index 1,000 have 256 times the size of the later ones.
+        var pacer = new CatchUpPacer(
+                (previousIndex, lastIndex) -> (lastIndex - previousIndex) * (lastIndex <= 1000 ? 256 : 1), () -> 2000);
+        for (int tick = 0; tick <= 80; tick++) {
+            pacer.recordProgress(tick, 1 + 2L * tick, 1000 + 10L * tick);
+        }
+
         assertThat(pacer.computeMaxCommitIndex()).isEqualTo(Long.MAX_VALUE);
     }
 

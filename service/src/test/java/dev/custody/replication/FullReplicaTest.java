@@ -87,6 +87,28 @@ class FullReplicaTest extends GroupFixture {
     }
 
     @Test
+    void keepsOutdatedCopyUnlessAFullImageWouldFitWithoutIt() {
+        region.commitWrites(groupId, 16);
+        runForSeconds(30);
+        cutPower("n3");
+        region.commitWrites(groupId, 1);
+        // The primary learns that n3 lacks one block, which does not arrive before the volume fills.
+        region.getFabric()
+                .setDropFilter(message -> message instanceof ReplicationMessage.ReplicationBatch batch
+                        && batch.messages().stream()
+                                .anyMatch(part -> part instanceof ReplicationMessage.AppendEntries append
+                                        && !append.entries().isEmpty()));
+        startNodes("n3");
+        runForSeconds(5);
+        int valueCount = countValues("n3");
+
+        leaveRoomForOneCopy("n3", FollowerSet.JOIN_MARGIN_BYTES - 16 * Blocks.BLOCK_BYTES);
+        runForSeconds(120);
+
+        assertEquals(valueCount, countValues("n3"));
+    }
+
+    @Test
     void keepsOutdatedCopyWhileOnlyOneMemberRuns() {
         removeFullFollower();
         int valueCount = countValues("n3");

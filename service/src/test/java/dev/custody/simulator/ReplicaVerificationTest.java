@@ -56,6 +56,29 @@ final class ReplicaVerificationTest {
     }
 
     @Test
+    void rebuildsReplicaThatWasDownAndIsBeyondTheRetainedLog() {
+        PairFixture pair = new PairFixture(1, 2 * DATA_BYTES);
+        pair.writeBytes(pair.north, DATA_BYTES);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        SimulatedNode wrongNode = pair.listFollowers(pair.north).getLast();
+        wrongNode.crash();
+        EarlierRelease.eraseBlockUndetectably(wrongNode.getVolume(), 5);
+
+        pair.north.awaitReply(GROUP_NAME, new GroupRequest.RebuildReplicas(List.of(wrongNode.getName()), false));
+        for (int count = 0; count < 100; count++) {
+            byte[] data = new byte[DATA_BYTES];
+            pair.scheduler.getRandom().nextBytes(data);
+            pair.awaitWrite(pair.startWrite(pair.north, DATA_BYTES, data));
+        }
+        pair.awaitMirrored();
+        wrongNode.start();
+        pair.north.awaitFullReplication();
+
+        assertThat(listNodesThatDifferFromStandby(pair)).isEmpty();
+    }
+
+    @Test
     void refusesRebuildOfAllReplicas() {
         PairFixture pair = new PairFixture();
         List<String> nodeNames = List.copyOf(pair.north.region().listNodeNames());

@@ -166,8 +166,8 @@ final class ChangeTracker implements Changes {
         }
     }
 
-    /** Forgets the changes up to {@code index}, at which the tree has no other layers than now. */
-    void restartAt(long index) {
+    @Override
+    public void restartAt(long index) {
         startIndex = index;
         lineage = LayerLineage.create(tree.listLinks());
         intervals = List.of();
