@@ -120,6 +120,8 @@ final class WriteBenchmark {
         groups.awaitMirrored();
         groups.runJob(JobAction.RELEASE, SOUTH);
         groups.runJob(JobAction.TAKEOVER, NORTH);
+        // fio has exited, but it sends no DISC, so its connections would count as stale clients.
+        groups.runJob(JobAction.CLEAR_ATTACHMENTS, NORTH);
     }
 
     private void runRow(Condition condition, Row row) throws IOException {
