@@ -79,6 +79,29 @@ final class ReplicaVerificationTest {
     }
 
     @Test
+    void digestsReseededCopyOfSnapshotThatIsStillPinned() {
+        PairFixture pair = new PairFixture();
+        pair.writeBytes(pair.north, DATA_BYTES);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        pair.restartRegion(pair.south, node -> EarlierRelease.eraseBlockUndetectably(node.getVolume(), 5));
+        assertThat(listNodesThatDifferFromStandby(pair)).hasSize(3);
+
+        pair.runJob(pair.south, JobAction.RESEED);
+        pair.awaitMirrored();
+
+        UUID snapshotId = pair.north
+                .awaitReply(GROUP_NAME, new GroupRequest.PinSnapshot(null))
+                .snapshotId();
+        byte[] expected = readDigest(pair.north, snapshotId, null);
+        for (String nodeName : pair.south.region().listNodeNames()) {
+            assertThat(readDigest(pair.south, snapshotId, nodeName))
+                    .as("digest on node=%s", nodeName)
+                    .isEqualTo(expected);
+        }
+    }
+
+    @Test
     void refusesRebuildOfAllReplicas() {
         PairFixture pair = new PairFixture();
         List<String> nodeNames = List.copyOf(pair.north.region().listNodeNames());

@@ -328,8 +328,11 @@ public final class GroupState {
         return backups.findBackupOrFork(backupId);
     }
 
+    /** Also returns null if a reseed has since stored {@code snapshotId} in another layer, so that it is pinned again. */
     public @Nullable Retained findPinnedSnapshot(UUID snapshotId) {
-        return pinnedSnapshots.get(snapshotId);
+        Retained pinned = pinnedSnapshots.get(snapshotId);
+        Retained current = chain.findSnapshot(snapshotId);
+        return pinned != null && current != null && current.layerId() != pinned.layerId() ? null : pinned;
     }
 
     public List<UUID> listPinnedSnapshotIds() {
