@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that attached before the disks' content was replaced must not write onto the new content. */
 final class StaleClientsTest {
@@ -79,6 +80,18 @@ final class StaleClientsTest {
         standDownNorth(JobAction.RESEED);
 
         checkUnknownClientsAreStale(north);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an active region cannot detect its own rollback", withExceptions = AssertionError.class)
+    void activeRegionRestoredFromOldMediaRefusesItsFormerClient() {
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        north.region().listNodes().forEach(SimulatedNode::saveDisk);
+        attachDisk(EXPORT_NAME).writeDenseRange(0, 1);
+
+        pair.restartRegion(north, SimulatedNode::rollBackDisk);
+
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
     }
 
     @Test

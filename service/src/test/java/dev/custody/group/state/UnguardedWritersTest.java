@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class UnguardedWritersTest {
     private static final int EXTERNAL_DISK_NUMBER = 0;
@@ -57,6 +58,17 @@ final class UnguardedWritersTest {
         LongStream.range(0, 1000).forEach(id -> applyCommand(new GroupCommand.RemoveUnguardedWriter(id)));
 
         assertThat(state.describeClientEntries(0).describeAllClients()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "release 0.3.0 logged no MarkWritersStale", withExceptions = AssertionError.class)
+    void treatsAClientAsStaleIfAnEarlierReleaseReplacedItsContent() {
+        applyCommand(new GroupCommand.AddUnguardedWriter(1, "client"));
+
+        applyCommand(new GroupCommand.Create(state.getChain().getLayout().spec(), 3, new UUID(0, 3), 0, true, null));
+
+        assertThat(GroupState.decode(state.encode()).describeClientEntries(0).stale())
+                .isEqualTo("client");
     }
 
     private void applyCommand(GroupCommand command) {
