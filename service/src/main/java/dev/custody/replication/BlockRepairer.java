@@ -40,6 +40,9 @@ final class BlockRepairer {
         final BlockRepair blocks;
         final Set<NodeId> refusingPeers = new HashSet<>();
 
+        /** The peers whose intact copy of the request's first block does not match the local checksum. */
+        final Set<NodeId> mismatchingPeers = new HashSet<>();
+
         /** At most one for each peer. Each waits until the local replica has applied as much as its sender had. */
         final Map<NodeId, RepairBlocks> replies = new LinkedHashMap<>();
 
@@ -214,6 +217,9 @@ final class BlockRepairer {
         if (repair.request == null) {
             repair.blocks.close();
             repairs.values().remove(repair);
+        } else if (!repair.mismatchingPeers.isEmpty() && repair.mismatchingPeers.containsAll(listLivePeers())) {
+            // The local checksum is damaged, so a retry would only delay the rebuild.
+            requestRebuild(repair.cause);
         } else if (context.getTickCount() >= repair.nextAttemptTick) {
             sendRequest(repair, repair.request);
         }
@@ -233,6 +239,7 @@ final class BlockRepairer {
         repair.request = request;
         repair.nextAttemptTick = 0;
         repair.refusingPeers.clear();
+        repair.mismatchingPeers.clear();
         repair.replies.clear();
     }
 
@@ -251,8 +258,13 @@ final class BlockRepairer {
     }
 
     private void writeBlocks(Repair repair, NodeId sender, RepairBlocks reply) {
-        if (hasAppliedEntry(reply.appliedIndex(), reply.appliedTerm())
-                && repair.blocks.writeBlocks(reply.blocks(), reply.endAddress(), reply.appliedIndex())) {
+        if (!hasAppliedEntry(reply.appliedIndex(), reply.appliedTerm())) {
+            return;
+        }
+        if (repair.blocks.contradictsChecksum(reply.blocks(), reply.endAddress(), reply.appliedIndex())) {
+            repair.mismatchingPeers.add(sender);
+        }
+        if (repair.blocks.writeBlocks(reply.blocks(), reply.endAddress(), reply.appliedIndex())) {
             DamagedBlocks range = reply.range();
             var prefix = new DamagedBlocks(range.layerId(), range.startAddress(), reply.endAddress());
             LOG.info(

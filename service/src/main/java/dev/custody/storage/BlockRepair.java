@@ -36,6 +36,12 @@ public interface BlockRepair {
      */
     boolean writeBlocks(BlockBatch blocks, long endAddress, long sourceAppliedIndex);
 
+    /**
+     * Returns whether {@code blocks} has the local version of the request's first block, but does not match its recorded
+     * checksum. The parameters are those of {@link #writeBlocks}.
+     */
+    boolean contradictsChecksum(BlockBatch blocks, long endAddress, long sourceAppliedIndex);
+
     /** Ends the tracking of writes. Idempotent. */
     void close();
 }

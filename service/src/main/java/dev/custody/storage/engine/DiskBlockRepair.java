@@ -70,9 +70,7 @@ final class DiskBlockRepair implements BlockRepair {
 
     @Override
     public boolean writeBlocks(BlockBatch blocks, long endAddress, long sourceAppliedIndex) {
-        if (!isRequestCurrent()
-                || sourceAppliedIndex < minAppliedIndex
-                || sourceAppliedIndex > group.getAppliedIndex()) {
+        if (!hasRequestedVersion(sourceAppliedIndex)) {
             return false;
         }
         long firstAddress = remainingBlocks.firstKey();
@@ -99,6 +97,23 @@ final class DiskBlockRepair implements BlockRepair {
     }
 
     @Override
+    public boolean contradictsChecksum(BlockBatch blocks, long endAddress, long sourceAppliedIndex) {
+        if (!hasRequestedVersion(sourceAppliedIndex) || remainingBlocks.firstKey() >= endAddress) {
+            return false;
+        }
+        BlockLocation location = remainingBlocks.firstEntry().getValue();
+        byte[] content = new byte[BLOCK_BYTES];
+        blocks.copyTo(location.address(), 0, content);
+        try {
+            Mapping.Data stored = findBlock(layerId, location);
+            return stored != null && !stored.matchesBlock(0, content, 0);
+        } catch (CorruptDataException _) {
+            // writeBlocks reports the unreadable index.
+            return false;
+        }
+    }
+
+    @Override
     public void close() {
         group.removeRepair(this);
     }
@@ -112,6 +127,12 @@ final class DiskBlockRepair implements BlockRepair {
                         .clear();
             }
         }
+    }
+
+    private boolean hasRequestedVersion(long sourceAppliedIndex) {
+        return isRequestCurrent()
+                && sourceAppliedIndex >= minAppliedIndex
+                && sourceAppliedIndex <= group.getAppliedIndex();
     }
 
     private boolean isRequestCurrent() {
