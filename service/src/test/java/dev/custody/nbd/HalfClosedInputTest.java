@@ -81,7 +81,8 @@ final class HalfClosedInputTest {
 
     /** Writes without their payloads leave no memory for any request in the group's share, or in its allowance for small requests. */
     private void exhaustGroupMemory() throws IOException {
-        for (int kibibytes : new int[] {32 << 10, 10_880, 5_100}) {
+        // With its overhead, each write after the first takes half of what remains of the group's reserve.
+        for (int kibibytes : new int[] {32 << 10, 7_664, 3_824, 1_904, 944, 464, 224, 104, 44, 14}) {
             RawClient holder = server.attachClient(EXPORT_NAME, false);
             holders.add(holder);
             holder.sendBytes(encodeRequest(Protocol.CMD_WRITE, 0, 0, (long) kibibytes << 10));
