@@ -93,6 +93,7 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 
 ## Tests and measurements
 
+- [The storm after the fixes and write credit](storm-after-write-credit.md)
 - [Baseline](baseline.md)
 - [Verifying peer branches](branch-verification.md)
 - [Are the tests that changed for 0.4.0 as strict as before?](changed-tests-0.4.0.md)
