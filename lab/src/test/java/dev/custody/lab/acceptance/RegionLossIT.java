@@ -91,10 +91,11 @@ class RegionLossIT {
         operator.waitFor("mirrored");
 
         operator.assertNotFlagged();
-        assertStandbyContent(NORTH, OLD_CONTENT);
+        // The predecessor crosses the link every 2 s, and assertStandbyContent cuts the link.
         awaitCondition("the replacement has learnt its predecessor")
                 .untilAsserted(
                         () -> assertThat(readRegion(NORTH).predecessorIds()).containsExactly(lostId));
+        assertStandbyContent(NORTH, OLD_CONTENT);
     }
 
     private RegionView readRegion(String region) {
