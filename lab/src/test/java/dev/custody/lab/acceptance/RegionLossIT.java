@@ -87,14 +87,14 @@ class RegionLossIT {
 
         cluster.runCustody("region", "pair", "--replace", "--yes").assertSuccess();
         cluster.runCustody("region", "pair", "--replace", "--yes").assertSuccess();
-        operator.takeOver(SOUTH);
-        operator.waitFor("mirrored");
-
-        operator.assertNotFlagged();
         // The predecessor crosses the link every 2 s, and assertStandbyContent cuts the link.
         awaitCondition("the replacement has learnt its predecessor")
                 .untilAsserted(
                         () -> assertThat(readRegion(NORTH).predecessorIds()).containsExactly(lostId));
+        operator.takeOver(SOUTH);
+        operator.waitFor("mirrored");
+
+        operator.assertNotFlagged();
         assertStandbyContent(NORTH, OLD_CONTENT);
     }
 
