@@ -172,7 +172,7 @@ public final class DeltaTransfer implements Flow {
                     .setWindows(
                             windows,
                             trafficClass == TrafficClass.BACKGROUND
-                                    ? FollowerWindow.SHORT_QUEUE_MILLIS
+                                    ? FollowerWindow.BACKGROUND_QUEUE_MILLIS
                                     : maxQueueMillis);
         }
         window.updateFollowers(source.getReservedBytes());

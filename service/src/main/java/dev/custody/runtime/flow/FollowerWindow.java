@@ -10,6 +10,9 @@ public final class FollowerWindow {
     /** A target that is well below the 2 s after which a silent node is suspected. */
     public static final long SHORT_QUEUE_MILLIS = 500;
 
+    /** The target for branches and copies. A group's point of no return commits after its branch's queued chunks. */
+    public static final long BACKGROUND_QUEUE_MILLIS = 50;
+
     /** A smaller window would not shorten a sync, so the target covers it with room for growth. */
     private static final int SYNCS_PER_TARGET_DELAY = 4;
 
