@@ -5,7 +5,7 @@ import dev.custody.transport.Network;
 
 /** What one shard's transfers to one node of the peer region share: stripes, a memory bound and a latency estimate. */
 final class PeerPath {
-    /** Above the 100 MB that 10 Gb/s holds at 80 ms. It counts uncompressed bytes, which the receiver must hold. */
+    /** The uncompressed bytes that the receiver may have to hold. A transfer adds those that it has on the link. */
     static final long MAX_UNACKNOWLEDGED_BYTES = 160 << 20;
 
     private static final long MIN_STALL_TIMEOUT_MILLIS = 1_000;
@@ -33,7 +33,7 @@ final class PeerPath {
     }
 
     long getAvailableBytes() {
-        return Math.min(MAX_UNACKNOWLEDGED_BYTES - unacknowledgedBytes, stripes.getAvailableBytes());
+        return MAX_UNACKNOWLEDGED_BYTES - unacknowledgedBytes;
     }
 
     /** The more nodes the peer has, the less of the link any one of them is likely to carry. */

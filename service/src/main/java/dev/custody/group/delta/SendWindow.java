@@ -50,11 +50,13 @@ final class SendWindow {
     private final Map<Long, Long> receiptMillisByEndAddress = new HashMap<>();
     private final FollowerShare followers;
     private final RateEstimator receipts = new RateEstimator(RATE_INTERVAL_MILLIS);
+    private final RateEstimator uncompressedReceipts = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final RateEstimator commits = new RateEstimator(COMMIT_RATE_INTERVAL_MILLIS);
     private boolean followsCommitRate;
     private long unacknowledgedBytes;
     private long unreceivedBytes;
     private long receivedBytes;
+    private double compressionRatio = 1;
     private long progressMillis;
 
     /** When the last acknowledged chunk and all before it had been received, so that its commit could begin. */
@@ -104,6 +106,7 @@ final class SendWindow {
         return progressMillis;
     }
 
+    /** Returns uncompressed bytes. The limits on link bytes are converted at the ratio of the recent receipts. */
     long getAvailableBytes() {
         if (isStalled()) {
             return 0;
@@ -111,17 +114,21 @@ final class SendWindow {
         long delayMillis = scheduler.getLinkStatus().delayMillis();
         long bytesPerSecond = receipts.getBytesPerSecond(loop.getMonotonicMillis());
         long maxUnreceivedBytes = INITIAL_WINDOW_BYTES + bytesPerSecond * (delayMillis + NODE_QUEUE_MILLIS) / 1000;
-        long maxUnacknowledgedBytes = computeMaxQueuedBytes() + bytesPerSecond * delayMillis / 1000;
+        long uncompressedLinkBytes =
+                uncompressedReceipts.getBytesPerSecond(loop.getMonotonicMillis()) * delayMillis / 1000;
+        long maxUnacknowledgedBytes = computeMaxQueuedBytes() + uncompressedLinkBytes;
+        long linkWindowBytes = (long) ((maxUnreceivedBytes - unreceivedBytes) * compressionRatio);
+        long stripeWindowBytes = (long) (path.getStripes().getAvailableBytes() * compressionRatio);
         return Math.min(
-                Math.min(maxUnacknowledgedBytes - unacknowledgedBytes, maxUnreceivedBytes - unreceivedBytes),
-                path.getAvailableBytes());
+                Math.min(maxUnacknowledgedBytes - unacknowledgedBytes, linkWindowBytes),
+                Math.min(stripeWindowBytes, path.getAvailableBytes() + uncompressedLinkBytes));
     }
 
     /** Returns the rate of receipts if the window or the source limits it, after the window has had time to grow; otherwise 0. */
     long getNodeLimitedBytesPerSecond(long unsentBytes, boolean isSourceBusy) {
         boolean isLimited = unsentBytes > 0
                 && receivedBytes > INITIAL_WINDOW_BYTES
-                && (isSourceBusy || getInFlightBytes() > 2 * Math.max(0, getAvailableBytes()));
+                && (isSourceBusy || getInFlightBytes() * compressionRatio > 2 * Math.max(0, getAvailableBytes()));
         return isLimited ? receipts.getBytesPerSecond(loop.getMonotonicMillis()) : 0;
     }
 
@@ -152,6 +159,11 @@ final class SendWindow {
             receiptMillisByEndAddress.put(endAddress, loop.getMonotonicMillis());
             addUnreceivedBytes(chunk, -chunk.chargedBytes());
             receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
+            uncompressedReceipts.addBytes(loop.getMonotonicMillis(), chunk.byteCount());
+            compressionRatio = Math.max(
+                    1,
+                    (double) uncompressedReceipts.getBytes(loop.getMonotonicMillis())
+                            / Math.max(1, receipts.getBytes(loop.getMonotonicMillis())));
             routes.recordReceipt(chunk.routeIndex(), chunk.chargedBytes());
             routes.getStripes(chunk.routeIndex())
                     .getSlowPathDetector()
