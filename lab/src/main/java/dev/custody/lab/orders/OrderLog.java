@@ -1,6 +1,6 @@
 package dev.custody.lab.orders;
 
-import dev.custody.lab.nbd.NbdClient;
+import dev.custody.cli.nbd.NbdClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;

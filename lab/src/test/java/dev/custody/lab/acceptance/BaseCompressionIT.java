@@ -4,9 +4,9 @@ import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.link.LinkSettings;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Random;

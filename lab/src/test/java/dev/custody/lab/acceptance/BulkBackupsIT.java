@@ -7,11 +7,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalCluster;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

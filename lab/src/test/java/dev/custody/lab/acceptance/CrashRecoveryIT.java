@@ -6,11 +6,11 @@ import static dev.custody.lab.local.LocalCluster.REGIONS;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

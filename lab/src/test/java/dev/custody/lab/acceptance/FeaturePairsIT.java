@@ -5,13 +5,13 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.SharedCluster;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.lab.orders.OrderClient;
 import dev.custody.lab.orders.OrderRecords;
 import dev.custody.model.Names;

@@ -8,11 +8,11 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.NodeUsage;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.storage.StorageOptions;
 import java.io.IOException;
 import java.time.Duration;

@@ -7,9 +7,9 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

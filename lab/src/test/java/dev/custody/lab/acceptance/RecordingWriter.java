@@ -2,7 +2,7 @@ package dev.custody.lab.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.lab.nbd.NbdClient;
+import dev.custody.cli.nbd.NbdClient;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.SplittableRandom;

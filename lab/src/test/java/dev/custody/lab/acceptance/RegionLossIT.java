@@ -9,11 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.RegionView;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;

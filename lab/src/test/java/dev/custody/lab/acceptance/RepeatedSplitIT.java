@@ -7,9 +7,9 @@ import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static dev.custody.lab.local.LocalCluster.getPeerRegion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,8 +7,8 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.TestCluster;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -10,10 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,10 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.client.ApiException;
+import dev.custody.cli.nbd.NbdException;
 import dev.custody.lab.harness.SmallVolumes;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.LocalNode;
-import dev.custody.lab.nbd.NbdException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

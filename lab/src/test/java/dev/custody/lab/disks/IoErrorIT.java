@@ -6,11 +6,11 @@ import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.cli.client.ApiException;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.JavaCommands;
 import dev.custody.lab.local.LocalNode;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;

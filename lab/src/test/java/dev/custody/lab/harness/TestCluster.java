@@ -1,11 +1,11 @@
 package dev.custody.lab.harness;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.link.LinkControl;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.ScopedCluster;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.security.NbdUrls;
 import java.io.IOException;
 import java.net.URI;

@@ -4,13 +4,13 @@ import static dev.custody.lab.harness.Operator.awaitCondition;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.lab.harness.SharedCluster;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.JavaCommands;
 import dev.custody.lab.local.LocalCluster;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.node.NodeConfiguration;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.local.ClusterOptions;
@@ -14,7 +15,6 @@ import dev.custody.lab.local.DetachedProcess;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.local.ScopedCluster;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.lab.orders.OrderClient;
 import dev.custody.servers.process.ManagedProcess;
 import java.io.IOException;

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.SharedCluster;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.model.Names;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package dev.custody.lab.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.acceptance.Payloads;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.SplittableRandom;

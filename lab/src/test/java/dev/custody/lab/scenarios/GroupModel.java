@@ -12,7 +12,7 @@ import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
-import dev.custody.lab.nbd.NbdClient;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.scenarios.WriteHistory.Write;
 import dev.custody.model.Backup;
 import dev.custody.model.DiskSpec;

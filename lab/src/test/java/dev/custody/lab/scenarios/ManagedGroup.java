@@ -4,8 +4,8 @@ import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.GroupFile;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.local.ClusterOptions;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.lab.orders.OrderClient;
 import dev.custody.lab.orders.OrderRecords;
 import dev.custody.node.NodeConfiguration.Driver;

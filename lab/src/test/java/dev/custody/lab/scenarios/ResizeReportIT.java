@@ -8,8 +8,8 @@ import static dev.custody.lab.scenarios.Scenario.MIB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.BackupView;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.TestCluster;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.model.JobAction;
 import java.io.IOException;
 import java.util.List;

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.SharedCluster;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.ClusterOptions;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.lab.orders.OrderClient;
 import dev.custody.security.CredentialDirectory;
 import dev.custody.security.NbdUrls;

@@ -6,9 +6,9 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.client.GroupCondition;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.GroupOperations;
 import dev.custody.lab.local.LocalCluster;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.model.JobAction;
 import java.io.IOException;
 import java.util.Arrays;

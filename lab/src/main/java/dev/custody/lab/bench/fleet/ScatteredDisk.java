@@ -2,8 +2,8 @@ package dev.custody.lab.bench.fleet;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.local.LocalCluster;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;

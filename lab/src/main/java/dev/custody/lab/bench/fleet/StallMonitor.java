@@ -1,9 +1,9 @@
 package dev.custody.lab.bench.fleet;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.local.Polling;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -4,12 +4,12 @@ import static dev.custody.lab.local.LocalCluster.NORTH;
 
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupSelection;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.Distribution;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.bench.overload.OverloadParameters.Workload;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

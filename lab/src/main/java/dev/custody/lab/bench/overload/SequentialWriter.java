@@ -1,7 +1,7 @@
 package dev.custody.lab.bench.overload;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.overload.OverloadParameters.Workload;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.storm.workload.DataKind;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.StormParameters;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;

@@ -1,12 +1,12 @@
 package dev.custody.lab.bench.storm;
 
 import dev.custody.cli.client.Deadline;
+import dev.custody.cli.nbd.NbdException;
 import dev.custody.lab.bench.storm.workload.DataKind;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.Side;
 import dev.custody.lab.bench.storm.workload.WriteSchedule;
 import dev.custody.lab.local.Polling;
-import dev.custody.lab.nbd.NbdException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -1,10 +1,10 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.GroupWorkload;
 import dev.custody.lab.bench.storm.workload.Side;
 import dev.custody.lab.bench.storm.workload.StormParameters;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

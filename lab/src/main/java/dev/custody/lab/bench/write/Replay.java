@@ -2,9 +2,9 @@ package dev.custody.lab.bench.write;
 
 import static dev.custody.lab.bench.write.BlockRequest.SECTOR_BYTES;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.Distribution;
 import dev.custody.lab.bench.ParallelTasks;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;

@@ -1,10 +1,10 @@
 package dev.custody.lab.check.recording;
 
 import dev.custody.api.model.GroupView;
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.check.history.AbandonedWrite;
 import dev.custody.lab.check.history.Event.Reconnection;
 import dev.custody.lab.local.Polling;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.model.CustodyState;
 import java.io.IOException;
 import java.net.SocketTimeoutException;

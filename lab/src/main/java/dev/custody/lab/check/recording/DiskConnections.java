@@ -1,7 +1,7 @@
 package dev.custody.lab.check.recording;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.check.history.CellRun;
-import dev.custody.lab.nbd.NbdClient;
 import dev.custody.model.Names;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.custody.lab.check.recording;
 
 import dev.custody.api.model.GroupView;
+import dev.custody.cli.nbd.NbdException;
 import dev.custody.lab.check.history.CellRun;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
 import dev.custody.lab.check.history.Event.Round;
@@ -9,7 +10,6 @@ import dev.custody.lab.check.history.Event.Stall;
 import dev.custody.lab.check.history.Interval;
 import dev.custody.lab.check.history.Write;
 import dev.custody.lab.local.Polling;
-import dev.custody.lab.nbd.NbdException;
 import dev.custody.model.CustodyState;
 import java.io.IOException;
 import java.net.SocketTimeoutException;

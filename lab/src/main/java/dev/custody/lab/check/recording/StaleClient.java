@@ -1,8 +1,8 @@
 package dev.custody.lab.check.recording;
 
+import dev.custody.cli.nbd.NbdClient;
+import dev.custody.cli.nbd.NbdException;
 import dev.custody.lab.check.history.Event.StaleClientProbe;
-import dev.custody.lab.nbd.NbdClient;
-import dev.custody.lab.nbd.NbdException;
 import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -4,13 +4,13 @@ import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.GroupWorkload;
 import dev.custody.lab.bench.storm.workload.StormFixtures;
 import dev.custody.lab.bench.storm.workload.StormParameters;
 import dev.custody.lab.bench.storm.workload.WorkloadGenerator;
 import dev.custody.lab.harness.TestCluster;
-import dev.custody.lab.nbd.NbdClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.custody.lab.nbd;
+package dev.custody.cli.nbd;
 
 import static dev.custody.lab.acceptance.Payloads.createPayload;
 import static org.assertj.core.api.Assertions.assertThat;

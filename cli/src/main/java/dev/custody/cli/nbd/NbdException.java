@@ -1,4 +1,4 @@
-package dev.custody.lab.nbd;
+package dev.custody.cli.nbd;
 
 import java.io.IOException;
 
