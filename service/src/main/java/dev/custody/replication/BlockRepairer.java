@@ -5,12 +5,14 @@ import dev.custody.replication.ReplicationMessage.RepairBlocks;
 import dev.custody.replication.ReplicationMessage.RepairRefusal;
 import dev.custody.replication.ReplicationMessage.RepairRequest;
 import dev.custody.storage.BlockRepair;
+import dev.custody.storage.BlockRepair.Mismatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LostBlockException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +42,7 @@ final class BlockRepairer {
         final BlockRepair blocks;
         final Set<NodeId> refusingPeers = new HashSet<>();
 
-        /** The peers whose intact copy of the request's first block does not match the local checksum. */
+        /** The refusing peers whose copy of the request's first block matches neither its local checksum nor its data. */
         final Set<NodeId> mismatchingPeers = new HashSet<>();
 
         /** At most one for each peer. Each waits until the local replica has applied as much as its sender had. */
@@ -49,6 +51,7 @@ final class BlockRepairer {
         BlockRepair.@Nullable Request request;
         long nextAttemptTick;
         int attemptCount;
+        boolean hasDamagedChecksum;
 
         Repair(CorruptDataException cause, BlockRepair blocks) {
             this.cause = cause;
@@ -104,9 +107,7 @@ final class BlockRepairer {
 
     /** Like {@link #isLost}, but false while a replica that may hold the block is down or out of sync. */
     boolean isLostOnAllReplicas(DamagedBlocks range) {
-        List<NodeId> askedNodes = Stream.concat(Stream.of(context.localNode()), listCurrentPeers().stream())
-                .toList();
-        return isLost(range) && Placements.coversReplicas(replica.getPlacement(), askedNodes);
+        return isLost(range) && coversOtherReplicas(listCurrentPeers());
     }
 
     boolean isIdle() {
@@ -146,19 +147,33 @@ final class BlockRepairer {
     }
 
     void receiveRefusal(NodeId sender, DamagedBlocks range) {
-        for (Repair repair : listRepairs(range)) {
-            repair.refusingPeers.add(sender);
-            if (repair.refusingPeers.containsAll(listCurrentPeers())
-                    && lostBlocks.addFirstBlock(range, repair.refusingPeers)) {
-                repair.blocks.skipBlock(range.startAddress());
-                repair.request = null;
-            }
-        }
+        listRepairs(range).forEach(repair -> recordRefusal(repair, sender, range));
         reconcileState();
     }
 
     LostBlocks getLostBlocks() {
         return lostBlocks;
+    }
+
+    private void recordRefusal(Repair repair, NodeId sender, DamagedBlocks range) {
+        repair.refusingPeers.add(sender);
+        if (!repair.mismatchingPeers.isEmpty() && coversOtherReplicas(repair.refusingPeers)) {
+            // No replica has a block that matches the local checksum.
+            repair.hasDamagedChecksum = true;
+        } else if (repair.refusingPeers.containsAll(listCurrentPeers())
+                && lostBlocks.addFirstBlock(range, repair.refusingPeers)) {
+            repair.blocks.skipBlock(range.startAddress());
+            repair.request = null;
+        }
+    }
+
+    /** Returns whether every other replica is a current peer, and among {@code peers}. */
+    private boolean coversOtherReplicas(Collection<NodeId> peers) {
+        List<NodeId> nodes = Stream.concat(
+                        Stream.of(context.localNode()),
+                        listCurrentPeers().stream().filter(peers::contains))
+                .toList();
+        return Placements.coversReplicas(replica.getPlacement(), nodes);
     }
 
     /** A peer may have returned with the block. The rate is limited, because each request makes the peers ask too. */
@@ -217,8 +232,7 @@ final class BlockRepairer {
         if (repair.request == null) {
             repair.blocks.close();
             repairs.values().remove(repair);
-        } else if (!repair.mismatchingPeers.isEmpty() && repair.mismatchingPeers.containsAll(listLivePeers())) {
-            // The local checksum is damaged, so a retry would only delay the rebuild.
+        } else if (repair.hasDamagedChecksum) {
             requestRebuild(repair.cause);
         } else if (context.getTickCount() >= repair.nextAttemptTick) {
             sendRequest(repair, repair.request);
@@ -240,6 +254,7 @@ final class BlockRepairer {
         repair.nextAttemptTick = 0;
         repair.refusingPeers.clear();
         repair.mismatchingPeers.clear();
+        repair.hasDamagedChecksum = false;
         repair.replies.clear();
     }
 
@@ -248,7 +263,8 @@ final class BlockRepairer {
         if (peers.isEmpty()) {
             return;
         }
-        if (repair.attemptCount++ == MAX_ATTEMPT_COUNT) {
+        // A mismatching peer may have wrong data, and could become the source of the rebuild.
+        if (repair.mismatchingPeers.isEmpty() && repair.attemptCount++ == MAX_ATTEMPT_COUNT) {
             requestRebuild(repair.cause);
             return;
         }
@@ -261,10 +277,13 @@ final class BlockRepairer {
         if (!hasAppliedEntry(reply.appliedIndex(), reply.appliedTerm())) {
             return;
         }
-        if (repair.blocks.contradictsChecksum(reply.blocks(), reply.endAddress(), reply.appliedIndex())) {
+        Mismatch mismatch = repair.blocks.findMismatch(reply.blocks(), reply.endAddress(), reply.appliedIndex());
+        if (mismatch == Mismatch.CHECKSUM) {
+            repair.hasDamagedChecksum = true;
+        } else if (mismatch == Mismatch.CHECKSUM_AND_DATA) {
             repair.mismatchingPeers.add(sender);
-        }
-        if (repair.blocks.writeBlocks(reply.blocks(), reply.endAddress(), reply.appliedIndex())) {
+            recordRefusal(repair, sender, reply.range());
+        } else if (repair.blocks.writeBlocks(reply.blocks(), reply.endAddress(), reply.appliedIndex())) {
             DamagedBlocks range = reply.range();
             var prefix = new DamagedBlocks(range.layerId(), range.startAddress(), reply.endAddress());
             LOG.info(

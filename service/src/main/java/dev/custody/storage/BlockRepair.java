@@ -15,6 +15,15 @@ public interface BlockRepair {
      */
     record Request(DamagedBlocks range, long minAppliedIndex) {}
 
+    /** What another replica's block contradicts, although it should have the local version. */
+    enum Mismatch {
+        NONE,
+        /** It equals the stored block, so the local checksum is damaged. */
+        CHECKSUM,
+        /** Either replica may be wrong. */
+        CHECKSUM_AND_DATA
+    }
+
     /**
      * Returns the request that starts at the lowest remaining block, or null once no layer reads any of them. The result
      * changes when its layer is merged away or its first block is repaired, skipped or overwritten.
@@ -36,11 +45,8 @@ public interface BlockRepair {
      */
     boolean writeBlocks(BlockBatch blocks, long endAddress, long sourceAppliedIndex);
 
-    /**
-     * Returns whether {@code blocks} has the local version of the request's first block, but does not match its recorded
-     * checksum. The parameters are those of {@link #writeBlocks}.
-     */
-    boolean contradictsChecksum(BlockBatch blocks, long endAddress, long sourceAppliedIndex);
+    /** Compares the request's first block with {@code blocks}. The parameters are those of {@link #writeBlocks}. */
+    Mismatch findMismatch(BlockBatch blocks, long endAddress, long sourceAppliedIndex);
 
     /** Ends the tracking of writes. Idempotent. */
     void close();

@@ -1,10 +1,12 @@
 package dev.custody.replication;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static dev.custody.model.Blocks.END_ADDRESS;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
@@ -135,9 +137,12 @@ final class CheckedStateMachine implements StateMachine {
             expectedStamps[(int) (value % ADDRESS_COUNT)] = value;
         }
         var content = ByteBuffer.allocate(ADDRESS_COUNT * BLOCK_BYTES);
-        for (long address = 0; address < ADDRESS_COUNT; ) {
+        for (long address = 0; address < END_ADDRESS; ) {
             Layers.BlockSlice slice =
-                    layers.readChanges(Layers.EMPTY, Layers.INITIAL_LAYER_ID, address, ADDRESS_COUNT, ADDRESS_COUNT);
+                    layers.readChanges(Layers.EMPTY, Layers.INITIAL_LAYER_ID, address, END_ADDRESS, ADDRESS_COUNT);
+            assertTrue(
+                    slice.blocks().listExtents().stream().allMatch(extent -> extent.endAddress() <= ADDRESS_COUNT),
+                    "an unwritten block has data");
             slice.blocks().copyTo(0, 0, content.array());
             address = slice.endAddress();
         }

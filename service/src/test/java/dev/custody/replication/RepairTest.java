@@ -15,6 +15,7 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.FileKind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest extends GroupFixture {
@@ -288,6 +290,54 @@ class RepairTest extends GroupFixture {
         assertArrayEquals(readBlock("n3", 2), readBlock("n1", 2));
     }
 
+    /** Address 1 has data, and address 100 is a hole. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "100, false", "1, true", "100, true"})
+    void damagedChecksumEntryIsReplacedWithoutRetries(int address, boolean isOnePeerDown) {
+        if (isOnePeerDown) {
+            cutPower("n3");
+        }
+        runForSeconds(30);
+        ReplicaNode node = region.getNode("n2");
+        node.getVolume().flipBit(findFileName(node, FileKind.BASE_CHECKSUMS), (long) address * Long.BYTES);
+        assertFalse(node.findStateMachine(groupId).verifyBlocks());
+
+        runForSeconds(2);
+
+        assertTrue(node.findStateMachine(groupId).verifyBlocks());
+    }
+
+    /** With {@code absenceSeconds=0}, n3 is still in sync and not suspected when n2 answers. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void peerWithWrongDataCausesNoRebuildWhileAnotherReplicaIsDown(int absenceSeconds) {
+        region.commitWrites(groupId, 16);
+        runForSeconds(30);
+        ReplicaNode wrongNode = region.getNode("n2");
+        InMemoryVolume outdatedVolume = wrongNode.getVolume().copy();
+        region.commitWrites(groupId, 16);
+        runForSeconds(30);
+        for (FileKind kind : List.of(FileKind.BASE_DATA, FileKind.BASE_CHECKSUMS)) {
+            String fileName = findFileName(wrongNode, kind);
+            ByteBuffer content = ByteBuffer.allocate((int) wrongNode.getVolume().getFileSize(fileName));
+            outdatedVolume.read(fileName, 0, content);
+            wrongNode.getVolume().write(fileName, 0, content.clear());
+        }
+        byte[] expectedBlock = readBlock("n1", 2);
+        assertFalse(Arrays.equals(expectedBlock, readBlock("n2", 2)));
+        cutPower("n3");
+        runForSeconds(absenceSeconds);
+
+        flipStoredBlock(region.getNode("n1"), 1);
+        assertThrows(CorruptDataException.class, () -> readBlock("n1", 1));
+        runForSeconds(60);
+
+        assertArrayEquals(expectedBlock, readBlock("n1", 2));
+        assertThrows(CorruptDataException.class, () -> readBlock("n1", 1));
+        startNodes("n3");
+        region.waitUntil("n3 has supplied the block", region.getNode("n1").findStateMachine(groupId)::verifyBlocks);
+    }
+
     @Test
     void primaryWithDamagedMetadataHandsOverAndIsRebuilt() {
         var recorder = new MessageRecorder(region.getFabric());
@@ -339,10 +389,13 @@ class RepairTest extends GroupFixture {
 
     /** Requires that the writes have been folded into the sparse base file, where a block is at its own offset. */
     private static void flipStoredBlock(ReplicaNode node, int address) {
-        String fileName = node.getVolume().listFiles().stream()
-                .filter(name -> name.endsWith(".base"))
+        node.getVolume().flipBit(findFileName(node, FileKind.BASE_DATA), (long) address * Blocks.BLOCK_BYTES);
+    }
+
+    private static String findFileName(ReplicaNode node, FileKind kind) {
+        return node.getVolume().listFiles().stream()
+                .filter(kind::matchesName)
                 .findFirst()
                 .orElseThrow();
-        node.getVolume().flipBit(fileName, (long) address * Blocks.BLOCK_BYTES);
     }
 }

@@ -14,6 +14,7 @@ import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.MergeScan;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -97,20 +98,25 @@ final class DiskBlockRepair implements BlockRepair {
     }
 
     @Override
-    public boolean contradictsChecksum(BlockBatch blocks, long endAddress, long sourceAppliedIndex) {
+    public Mismatch findMismatch(BlockBatch blocks, long endAddress, long sourceAppliedIndex) {
         if (!hasRequestedVersion(sourceAppliedIndex) || remainingBlocks.firstKey() >= endAddress) {
-            return false;
+            return Mismatch.NONE;
         }
         BlockLocation location = remainingBlocks.firstEntry().getValue();
         byte[] content = new byte[BLOCK_BYTES];
         blocks.copyTo(location.address(), 0, content);
         try {
             Mapping.Data stored = findBlock(layerId, location);
-            return stored != null && !stored.matchesBlock(0, content, 0);
+            if (stored == null || stored.matchesBlock(0, content, 0)) {
+                return Mismatch.NONE;
+            }
         } catch (CorruptDataException _) {
             // writeBlocks reports the unreadable index.
-            return false;
+            return Mismatch.NONE;
         }
+        ByteBuffer storedContent = ByteBuffer.allocate(BLOCK_BYTES);
+        context.volume().readIfPresent(location.fileName(), location.position(), storedContent);
+        return Arrays.equals(content, storedContent.array()) ? Mismatch.CHECKSUM : Mismatch.CHECKSUM_AND_DATA;
     }
 
     @Override
