@@ -11,6 +11,6 @@
 
 - **Rejected.** Checking every base before the space would rebase a waiting copy at each snapshot of a busy group. Rotating the queue at each refusal would discard staged data, and exchange reports without pause.
 - **Cost.** One scan of up to 20,000 ranges for each queued copy, only after a refusal. No format changes: a refusal now fills the existing `stagedAddress`.
-- **Remaining.** A partly staged copy keeps its turn until it continues, or a shortage discards it.
-  It pauses between one and two reserves of available space, where a later copy would fit only in the space of the staged data. Discarding at two reserves would remove
-  the hysteresis, so a copy that barely fits could restart without end. `BranchSpaceTest.sendsSecondCopyThatFitsBeforePartlyStagedOneThatDoesNot` is expected to fail.
+- **A partly staged copy** pauses between one and two reserves of available space, where a later copy fits only in the space of the staged data. After a minute of that, the
+  smallest copy is offered, and the receiver discards the staged one. Only a smaller copy overtakes, and no recovery point, so restarts are bounded. Discarding at two reserves would remove
+  the hysteresis, so a copy that barely fits could restart without end. The test is `sendsSecondCopyThatFitsBeforePartlyStagedOneThatDoesNot`.

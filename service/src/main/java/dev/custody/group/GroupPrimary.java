@@ -115,11 +115,10 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.ticker(),
                 shard.paths(),
                 shard.outages(),
-                shard.branchBudget(),
-                shard.reserveLocks());
+                shard.branchBudget());
         this.lag = new LagControl(context, mirror, shard.transfers());
         this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
-        this.commands = new CustodyCommands(context, mirror, servers, shard.reservations(), shard.branchBudget());
+        this.commands = new CustodyCommands(context, mirror, servers, shard.branchBudget());
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
         this.failoverSource = new FailoverSource(context, mirror, servers);
         this.failoverTarget = new FailoverTarget(context, mirror);
@@ -439,7 +438,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
 
     void stop() {
         shard.ticker().removePrimary(this);
-        shard.reservations().cancelQueries(context.getGroupId());
+        context.getSpace().getResyncReservations().cancelQueries(context.getGroupId());
         context.stop();
         writeCredits.endAllGrants();
         mirror.stop();

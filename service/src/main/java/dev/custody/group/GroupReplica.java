@@ -129,6 +129,7 @@ final class GroupReplica implements StateMachine {
                 shard.context(),
                 shard.admission(),
                 shard.scans(),
+shard.space().createGroupSpace(groupId, log),
                 shard.store().getStateBudget());
         primary = new GroupPrimary(context, writeTimes, resyncDataBytes, shard);
         shard.primaries().put(groupId, primary);
@@ -185,8 +186,7 @@ final class GroupReplica implements StateMachine {
 
     private void recordBranchSize() {
         PeerBranch branch = state.getBranch();
-        shard.branchBudget()
-                .recordDiscardableBytes(
+        shard.space().recordDiscardableBytes(
                         groupId,
                         branch.awaitsAdoption() || branch.belongsToBackup() ? 0 : branch.estimateDataBytes(layers));
     }

@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.group.primary.ShardSpace;
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
@@ -59,8 +60,6 @@ public final class Shard {
         Map<UUID, GroupPrimary> primaries = new LinkedHashMap<>();
         DeferredTasks deferredTasks = new DeferredTasks(context.loop());
         this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
-        var reservations = new SpaceReservations(
-                context.loop(), context.regionNetwork(), store, branchLoad.getResyncReservedBytes());
         var ticker = new PrimaryTicker(context.loop(), deferredTasks, primaries.values());
         this.services = new ShardServices(
                 context,
@@ -74,10 +73,8 @@ public final class Shard {
                 new ReadCredits(context.loop()),
                 new ReadCredits(context.loop()),
                 WriteCredits.createPool(context.loop()),
-                reservations,
-                SpaceReservations.createLocks(
-                        context.loop(), context.regionNetwork(), branchLoad.getReserveLockCount()),
-                new BranchBudget(context.loop(), store, context.catalog(), branchLoad, reservations::getTotalBytes),
+                new ShardSpace(context, store),
+ new BranchBudget(context.loop(), branchLoad),
                 ticker,
                 new PathMonitor(context, ticker, deferredTasks),
                 new OutageMonitor(context, ticker, this::leadsGroup),
@@ -106,9 +103,7 @@ public final class Shard {
         context.linkNetwork().registerHandler(PathMessage.class, this::handlePathMessage);
         replicaManager.start();
         services.ticker().start(services.paths()::samplePaths);
-        services.branchBudget().start();
-        services.reservations().start();
-        services.reserveLocks().start();
+        services.space().start();
     }
 
     public ReplicaManager getReplicaManager() {
@@ -151,14 +146,10 @@ public final class Shard {
             case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) ->
                 deferReport(query, () -> deliverToPrimary(peerNode, query));
             case GroupMessage.SpaceReservation request ->
-                selectReservations(request.isLock()).handleReservation(sender.name(), request);
+                services.space().selectReservations(request.isLock()).handleReservation(sender.name(), request);
             case GroupMessage.SpaceAnswer answer ->
-                selectReservations(answer.isLock()).handleAnswer(sender.name(), answer);
+                services.space().selectReservations(answer.isLock()).handleAnswer(sender.name(), answer);
         }
-    }
-
-    private SpaceReservations selectReservations(boolean isLock) {
-        return isLock ? services.reserveLocks() : services.reservations();
     }
 
     private void handleCall(NodeId sender, GroupMessage.Call call) {

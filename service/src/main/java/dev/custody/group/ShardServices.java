@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.group.primary.ShardSpace;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.io.ReadCredits;
 import dev.custody.group.peer.OutageMonitor;
@@ -31,8 +32,7 @@ record ShardServices(
         ReadCredits localReads,
         ReadCredits cloneReads,
         CreditPool writeMemory,
-        SpaceReservations reservations,
-        SpaceReservations reserveLocks,
+        ShardSpace space,
         BranchBudget branchBudget,
         PrimaryTicker ticker,
         PathMonitor paths,

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.storage.SpaceLedger;
 import dev.custody.model.Blocks;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
@@ -131,7 +132,7 @@ final class CopyReceiver {
                 && staging.prepareImport()) {
             bases = staging.listBases(!copy.isDamaged());
             long availableBytes = context.store().getAvailableBytes();
-            isAccepted = context.store().getImportSpace().tryReserveBytes(offer.byteCount(), availableBytes);
+            isAccepted = context.store().getSpaceLedger().tryReserveBytes(SpaceLedger.Purpose.REBUILD, offer.groupId(), offer.byteCount(), availableBytes);
             reservedBytes = isAccepted ? offer.byteCount() : 0;
             failed = offer.byteCount() > availableBytes;
         }
@@ -141,9 +142,10 @@ final class CopyReceiver {
     }
 
     private void releaseSpace(long byteCount) {
-        long releasedBytes = Math.min(byteCount, reservedBytes);
-        reservedBytes -= releasedBytes;
-        context.store().getImportSpace().releaseBytes(releasedBytes);
+        if (reservedBytes > 0) {
+reservedBytes = Math.max(0, reservedBytes - byteCount);
+context.store().getSpaceLedger().setReservation(SpaceLedger.Purpose.REBUILD, offer.groupId(), reservedBytes);
+}
     }
 
     private void writeChunk(ReplicaImport target, ReplicaChunk chunk) {

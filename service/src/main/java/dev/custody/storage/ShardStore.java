@@ -53,7 +53,7 @@ public interface ShardStore {
 
     StateBudget getStateBudget();
 
-    ImportSpace getImportSpace();
+    SpaceLedger getSpaceLedger();
 
     /** Makes the node's background work yield to a bulk delta that it sends, as it does to one that it receives. */
     void recordBulkTransfer();

@@ -2,7 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
-import dev.custody.storage.ImportSpace;
+import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.StateBudget;
 import java.util.HashMap;
@@ -98,8 +98,8 @@ final class SyncTrackingStore implements ShardStore {
     }
 
     @Override
-    public ImportSpace getImportSpace() {
-        return delegate.getImportSpace();
+    public SpaceLedger getSpaceLedger() {
+        return delegate.getSpaceLedger();
     }
 
     @Override

@@ -296,11 +296,8 @@ final class BranchSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a group stages one copy at a time, and a partly staged one stays first in the queue",
-            withExceptions = AssertionError.class)
     void sendsSecondCopyThatFitsBeforePartlyStagedOneThatDoesNot() {
-        splitDuringCut();
+        splitDuringCut().close();
         setFreeBytes(BRANCH_BYTES);
         pair.link.healPartitions();
         standDownSouth();

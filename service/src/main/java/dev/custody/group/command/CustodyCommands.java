@@ -66,10 +66,10 @@ public final class CustodyCommands {
             PrimaryContext context,
             GroupMirror mirror,
             ServerControl servers,
-            SpaceReservations reservations,
+            
             BranchBudget branchBudget) {
         this.context = context;
-        this.space = new ResyncSpace(context, reservations, branchBudget);
+        this.space = new ResyncSpace(context);
         this.branchBudget = branchBudget;
         this.mirror = mirror;
         this.servers = servers;

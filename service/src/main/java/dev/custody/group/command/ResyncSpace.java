@@ -16,21 +16,19 @@ final class ResyncSpace {
 
     private final PrimaryContext context;
     private final SpaceReservations reservations;
-    private final BranchBudget branchBudget;
-    private boolean hasReservation;
+        private boolean hasReservation;
     private long nextRenewalMillis;
 
-    ResyncSpace(PrimaryContext context, SpaceReservations reservations, BranchBudget branchBudget) {
+    ResyncSpace(PrimaryContext context) {
         this.context = context;
-        this.reservations = reservations;
-        this.branchBudget = branchBudget;
+        this.reservations = context.getSpace().getResyncReservations();
     }
 
     /** Returns the space that the delta can use, as far as this node knows the other resyncs. */
     long estimateUsableBytes(ResyncSize size) {
         return computeUsableBytes(
                 size,
-                context.getLog().getAvailableBytes() - reservations.countBytesOfOtherGroups(context.getGroupId()));
+                context.getLog().getAvailableBytes() - reservations.countCompetingBytes(context.getGroupId()));
     }
 
     /** Reserves the space on every member, and passes on what their answers leave of {@link #estimateUsableBytes}. */
@@ -84,6 +82,6 @@ final class ResyncSpace {
 
     /** Branches count as free, except the one that the resync adopts, because its chunks displace them. */
     private long countDiscardableBytes(ResyncSize size) {
-        return Math.max(0, branchBudget.getDiscardableBytes(context.getGroupId()) - size.adoptedBytes());
+        return Math.max(0, context.getSpace().countDiscardableBytes() - size.adoptedBytes());
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.group.delta;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.PeerRecord;
@@ -55,6 +56,9 @@ public final class CopyQueue {
 
     /** The peer's log and rewrites of a copy's chunks take space until its next checkpoints. */
     private static final long SHORTAGE_TIMEOUT_MILLIS = 5_000;
+
+    /** A smaller copy then overtakes a partly staged automatic one, whose staged data the peer discards. */
+    private static final long STAGED_SHORTAGE_TIMEOUT_MILLIS = 60_000;
 
     private record Shortage(UUID copyId, long startMillis) {}
 
@@ -394,11 +398,13 @@ public final class CopyQueue {
             }
             isAutomaticCopyRefused = true;
             slot.closeTransfer();
-            // Another copy would discard what the peer has staged of this one.
             if (state == CopyProgress.State.NO_SPACE && progress.stagedAddress() == 0) {
-                selectSmallestCopy();
+                selectSmallestCopy(_ -> true);
+            } else if (state == CopyProgress.State.NO_SPACE && measureShortageMillis(copy, nowMillis) >= STAGED_SHORTAGE_TIMEOUT_MILLIS) {
+                // Recovery points recur, so they could restart a staged copy indefinitely.
+                selectSmallestCopy(other -> other.equals(copy) || !getBackup(other).label().cause().isRecoveryPoint());
             }
-        } else if (state == CopyProgress.State.NO_SPACE && !hasShortageTimedOut(copy, nowMillis)) {
+        } else if (state == CopyProgress.State.NO_SPACE && measureShortageMillis(copy, nowMillis) < SHORTAGE_TIMEOUT_MILLIS) {
             slot.closeTransfer();
         } else {
             CommandResult result = describeRefusal(copy.backupId(), state);
@@ -407,9 +413,9 @@ public final class CopyQueue {
     }
 
     /** Counts the data of one automatic copy per call, and selects the smallest once all are counted. */
-    private void selectSmallestCopy() {
+    private void selectSmallestCopy(Predicate<BackupCopies.Outgoing> isCandidate) {
         List<BackupCopies.Outgoing> copies = context.getCommitted().getCopies().listOutgoing().stream()
-                .filter(BackupCopies.Outgoing::isAutomatic)
+                .filter(isCandidate.and(BackupCopies.Outgoing::isAutomatic))
                 .toList();
         countedBytesByCopyId
                 .keySet()
@@ -436,11 +442,11 @@ public final class CopyQueue {
                 .dataBytes();
     }
 
-    private boolean hasShortageTimedOut(BackupCopies.Outgoing copy, long nowMillis) {
+    private long measureShortageMillis(BackupCopies.Outgoing copy, long nowMillis) {
         if (shortage == null || !shortage.copyId().equals(copy.copyId())) {
             shortage = new Shortage(copy.copyId(), nowMillis);
         }
-        return nowMillis - shortage.startMillis() >= SHORTAGE_TIMEOUT_MILLIS;
+        return nowMillis - shortage.startMillis();
     }
 
     /** {@code state} is {@code NO_SPACE} or {@code LIMIT_EXCEEDED}. */

@@ -39,7 +39,6 @@ final class CopyTarget implements ChunkReceiver.Target {
 
     private final PrimaryContext context;
     private final PeerChannel channel;
-    private final BranchBudget budget;
     private final BooleanSupplier canBranchGrow;
     private @Nullable CopyOffer offer;
 
@@ -51,10 +50,9 @@ final class CopyTarget implements ChunkReceiver.Target {
     /** The monotonic time at which the peer was last reachable, or this primary started. */
     private long lastContactMillis;
 
-    CopyTarget(PrimaryContext context, PeerChannel channel, BranchBudget budget, BooleanSupplier canBranchGrow) {
+    CopyTarget(PrimaryContext context, PeerChannel channel, BooleanSupplier canBranchGrow) {
         this.context = context;
         this.channel = channel;
-        this.budget = budget;
         this.canBranchGrow = canBranchGrow;
         this.lastContactMillis = context.getLoop().getMonotonicMillis();
     }
@@ -136,7 +134,7 @@ final class CopyTarget implements ChunkReceiver.Target {
         BackupCopies.Incoming incoming = context.getProposed().getCopies().getIncoming();
         if (incoming != null) {
             if (nowMillis - lastContactMillis > IDLE_TIMEOUT.toMillis()
-                    || (incoming.automatic() && budget.isSpaceShort(context.getLog()))) {
+                    || (incoming.automatic() && context.getSpace().isShort())) {
                 context.propose(new GroupCommand.DiscardIncomingCopy());
             }
         }
@@ -151,7 +149,7 @@ final class CopyTarget implements ChunkReceiver.Target {
         BackupCopies.Incoming incoming = context.getProposed().getCopies().findIncoming(delta.targetId());
         return incoming != null
                 && (incoming.automatic()
-                        ? budget.hasSpareSpace(context.getLog(), 0)
+                        ? context.getSpace().hasSpareSpace(0)
                         : context.getLog().requestSpace(1));
     }
 
@@ -222,6 +220,10 @@ final class CopyTarget implements ChunkReceiver.Target {
             return State.UNUSABLE_BASE;
         }
         if (!hasSpace(current, hasBegun ? 0 : current.dataBytes())) {
+            if (!hasBegun && state.getCopies().getIncoming() != null) {
+                // The sender has replaced the staged copy with this one, which may fit in its space.
+                context.propose(new GroupCommand.DiscardIncomingCopy());
+            }
             return State.NO_SPACE;
         }
         return hasBegun ? null : beginCopy(current);
@@ -229,7 +231,7 @@ final class CopyTarget implements ChunkReceiver.Target {
 
     private boolean hasSpace(CopyOffer current, long dataBytes) {
         return current.automatic()
-                ? budget.hasSpareSpace(context.getLog(), dataBytes)
+                ? context.getSpace().hasSpareSpace(dataBytes)
                 : context.getLog().getAvailableBytes() > 0;
     }
 

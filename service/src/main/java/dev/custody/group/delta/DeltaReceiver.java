@@ -32,7 +32,6 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     private final PrimaryContext context;
     private final ScanQueue scans;
     private final PeerChannel channel;
-    private final BranchBudget budget;
     private final ReserveLock reserveLock;
     private final ChunkReceiver chunks;
     private final CopyTarget copyTarget;
@@ -44,16 +43,13 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
             PrimaryContext context,
             PeerChannel channel,
             TransferScheduler transfers,
-            ScanQueue scans,
-            BranchBudget budget,
-            SpaceReservations reserveLocks) {
+            ScanQueue scans) {
         this.context = context;
         this.scans = scans;
         this.channel = channel;
         this.chunks = new ChunkReceiver(context, this, transfers);
-        this.budget = budget;
-        this.reserveLock = new ReserveLock(context, reserveLocks);
-        this.copyTarget = new CopyTarget(context, channel, budget, () -> canBranchGrow(context.getProposed()));
+        this.reserveLock = new ReserveLock(context);
+        this.copyTarget = new CopyTarget(context, channel, () -> canBranchGrow(context.getProposed()));
         this.copyChunks = new ChunkReceiver(context, copyTarget, transfers);
     }
 
@@ -81,7 +77,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
             return branch.awaitsAdoption() && hasSpace();
         }
         boolean isEmpty = branch.findSnapshot() == null && branch.findStaging() == null;
-        return state.usesSplitMirroring() && budget.hasSpareSpace(context.getLog(), isEmpty ? peerDivergedBytes : 0);
+        return state.usesSplitMirroring() && context.getSpace().hasSpareSpace(isEmpty ? peerDivergedBytes : 0);
     }
 
     /** One full member does not count: it refuses chunks only until it has left the in-sync set. */

@@ -31,9 +31,9 @@ final class ReserveLock {
     private long retryMillis = Long.MIN_VALUE;
     private long lastUseMillis;
 
-    ReserveLock(PrimaryContext context, SpaceReservations locks) {
+    ReserveLock(PrimaryContext context) {
         this.context = context;
-        this.locks = locks;
+        this.locks = context.getSpace().getReserveLocks();
     }
 
     /** Returns whether the group holds the lock. If not, it requests the lock for a later call. */

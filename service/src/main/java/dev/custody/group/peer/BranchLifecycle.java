@@ -187,7 +187,7 @@ final class BranchLifecycle {
     }
 
     private boolean isSpaceShort() {
-        return budget.isSpaceShort(context.getLog());
+        return context.getSpace().isShort();
     }
 
     private Position getPosition() {

@@ -91,8 +91,7 @@ public final class GroupMirror {
             PrimaryTicker ticker,
             PathMonitor paths,
             OutageMonitor outages,
-            BranchBudget budget,
-            SpaceReservations reserveLocks) {
+            BranchBudget budget) {
         this.context = context;
         this.ticker = ticker;
         this.localReport = new LocalReport(context, this, servers);
@@ -108,7 +107,7 @@ public final class GroupMirror {
                 this::getPeerLogIndex);
         this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers, budget);
         this.responder = new QueryResponder(context, link, sender, localReport);
-        this.receiver = new DeltaReceiver(context, channel, transfers, scans, budget, reserveLocks);
+        this.receiver = new DeltaReceiver(context, channel, transfers, scans);
         this.copyQueue = new CopyQueue(context, channel, transfers, budget);
         this.branch = new BranchLifecycle(context, channel, budget);
         this.startMillis = context.getLoop().getMonotonicMillis();

@@ -38,6 +38,7 @@ public final class PrimaryContext {
     private final Layers layers;
     private final ShardContext shard;
     private final ScanQueue scans;
+private final GroupSpace space;
     private final StateBudget stateBudget;
     private final WriteAdmission admission;
     private final LogLimits logLimits;
@@ -56,7 +57,7 @@ public final class PrimaryContext {
             Layers layers,
             ShardContext shard,
             WriteAdmission writeAdmission,
-            ScanQueue scans,
+            ScanQueue scans, GroupSpace space,
             StateBudget stateBudget) {
         this.placement = placement;
         this.log = log;
@@ -65,6 +66,7 @@ public final class PrimaryContext {
         this.layers = layers;
         this.shard = shard;
         this.scans = scans;
+this.space = space;
         this.stateBudget = stateBudget;
         this.admission = writeAdmission;
         this.logLimits = new LogLimits(shard.loop(), admission, placement.groupId());
@@ -126,6 +128,10 @@ public final class PrimaryContext {
     public Layers getLayersForStoredCopy() {
         return layers.markLostBlocks(log::isLostOnAllReplicas);
     }
+
+public GroupSpace getSpace() {
+return space;
+}
 
     StateBudget getStateBudget() {
         return stateBudget;

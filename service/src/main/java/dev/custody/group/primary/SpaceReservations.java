@@ -1,5 +1,6 @@
 package dev.custody.group.primary;
 
+import dev.custody.storage.SpaceLedger;
 import dev.custody.group.rpc.GroupMessage.SpaceAnswer;
 import dev.custody.group.rpc.GroupMessage.SpaceReservation;
 import dev.custody.model.NodeId;
@@ -42,7 +43,7 @@ public final class SpaceReservations {
     private static final int MAX_RETRY_COUNT = 2;
     private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
 
-    private record Reservation(long byteCount, long expiryMillis) {}
+    
 
     private record Query(
             UUID groupId,
@@ -73,47 +74,28 @@ public final class SpaceReservations {
 
     private final EventLoop loop;
     private final Network network;
-    private final LongSupplier availableBytesSource;
+    private final ShardStore store;
+    private final SpaceLedger.Purpose purpose;
     private final boolean isLock;
-    private final AtomicLong nodeTotalBytes;
-    private final Map<UUID, Reservation> reservationsByGroup = new HashMap<>();
+    private final Map<UUID, Long> expiryMillisByGroup = new HashMap<>();
     private final Map<Long, Query> queries = new HashMap<>();
     private long lastQueryId;
 
-    public SpaceReservations(EventLoop loop, Network network, ShardStore store, AtomicLong nodeTotalBytes) {
-        this(loop, network, store::getAvailableBytes, nodeTotalBytes, false);
-    }
-
-    /** Returns an instance in which each node has one byte, so that a granted reservation of it excludes all others. */
-    public static SpaceReservations createLocks(EventLoop loop, Network network, AtomicLong nodeLockCount) {
-        return new SpaceReservations(loop, network, () -> 1, nodeLockCount, true);
-    }
-
-    private SpaceReservations(
-            EventLoop loop,
-            Network network,
-            LongSupplier availableBytesSource,
-            AtomicLong nodeTotalBytes,
-            boolean isLock) {
+    public SpaceReservations(EventLoop loop, Network network, ShardStore store, SpaceLedger.Purpose purpose) {
         this.loop = loop;
         this.network = network;
-        this.availableBytesSource = availableBytesSource;
-        this.isLock = isLock;
-        this.nodeTotalBytes = nodeTotalBytes;
+        this.store = store;
+        this.purpose = purpose;
+        this.isLock = purpose == SpaceLedger.Purpose.RESERVE_LOCK;
     }
 
     public void start() {
         loop.scheduleRepeatedly(EXPIRY_INTERVAL.dividedBy(4), this::removeExpiredReservations);
     }
 
-    /** Includes the other shards of the node. */
-    public long getTotalBytes() {
-        return nodeTotalBytes.get();
-    }
-
-    public long countBytesOfOtherGroups(UUID groupId) {
-        Reservation own = reservationsByGroup.get(groupId);
-        return getTotalBytes() - (own == null ? 0 : own.byteCount());
+    /** See {@link SpaceLedger#countCompetingBytes}. */
+    public long countCompetingBytes(UUID groupId) {
+        return store.getSpaceLedger().countCompetingBytes(purpose, groupId);
     }
 
     /** Replaces the group's reservation on all {@code members}. A {@code byteCount} of 0 ends it. */
@@ -183,8 +165,9 @@ public final class SpaceReservations {
 
     /** {@code request} has been recorded. The unreserved space can be negative. */
     private SpaceAnswer createAnswer(SpaceReservation request) {
-        long availableBytes = availableBytesSource.getAsLong();
-        long totalBytes = getTotalBytes();
+        // Each node has one lock, so a granted reservation of it excludes all others.
+long availableBytes = isLock ? 1 : store.getAvailableBytes();
+        long totalBytes = countCompetingBytes(request.groupId()) + request.byteCount();
         return new SpaceAnswer(
                 request.queryId(),
                 availableBytes - (totalBytes - request.byteCount()),
@@ -235,16 +218,17 @@ public final class SpaceReservations {
     }
 
     private void recordReservation(UUID groupId, long byteCount) {
-        Reservation previous = byteCount == 0
-                ? reservationsByGroup.remove(groupId)
-                : reservationsByGroup.put(
-                        groupId, new Reservation(byteCount, loop.getMonotonicMillis() + EXPIRY_INTERVAL.toMillis()));
-        nodeTotalBytes.addAndGet(byteCount - (previous == null ? 0 : previous.byteCount()));
+        store.getSpaceLedger().setReservation(purpose, groupId, byteCount);
+        if (byteCount == 0) {
+            expiryMillisByGroup.remove(groupId);
+        } else {
+            expiryMillisByGroup.put(groupId, loop.getMonotonicMillis() + EXPIRY_INTERVAL.toMillis());
+        }
     }
 
     private void removeExpiredReservations() {
-        new HashMap<>(reservationsByGroup).forEach((groupId, reservation) -> {
-            if (reservation.expiryMillis() <= loop.getMonotonicMillis()) {
+        new HashMap<>(expiryMillisByGroup).forEach((groupId, expiryMillis) -> {
+            if (expiryMillis <= loop.getMonotonicMillis()) {
                 recordReservation(groupId, 0);
             }
         });

@@ -3,7 +3,7 @@ package dev.custody.storage.engine;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
-import dev.custody.storage.ImportSpace;
+import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.StateBudget;
 import dev.custody.storage.StorageOptions;
@@ -134,8 +134,8 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
-    public ImportSpace getImportSpace() {
-        return load.activity().getImportSpace();
+    public SpaceLedger getSpaceLedger() {
+        return load.activity().getSpaceLedger();
     }
 
     @Override

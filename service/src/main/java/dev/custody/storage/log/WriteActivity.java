@@ -1,18 +1,18 @@
 package dev.custody.storage.log;
 
-import dev.custody.storage.ImportSpace;
+import dev.custody.storage.SpaceLedger;
 
 /**
- * When the stores that share a disk last appended to a log, when they last sent or received bulk data, and what their imports will
- * write. Their loops share one monotonic clock. Thread-safe.
+ * When the stores that share a disk last appended to a log, when they last sent or received bulk data, and their space
+ * ledger. Their loops share one monotonic clock. Thread-safe.
  */
 public final class WriteActivity {
-    private final ImportSpace importSpace = new ImportSpace();
+    private final SpaceLedger spaceLedger = new SpaceLedger();
     private volatile long lastAppendMillis = Long.MIN_VALUE;
     private volatile long lastBulkTransferMillis = Long.MIN_VALUE;
 
-    public ImportSpace getImportSpace() {
-        return importSpace;
+    public SpaceLedger getSpaceLedger() {
+        return spaceLedger;
     }
 
     public void recordAppend(long nowMillis) {

@@ -1,5 +1,7 @@
 package dev.custody.group.primary;
 
+import dev.custody.storage.ShardStore;
+import dev.custody.storage.SpaceLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupMessage;
@@ -24,11 +26,19 @@ import org.junit.jupiter.api.Test;
 /** Three nodes each start one resync, and each has space for two. */
 class SpaceReservationsTest {
     private static final long DELTA_BYTES = 8 << 20;
+    private static final UUID OTHER_GROUP_ID = new UUID(1, 0);
     private static final List<NodeId> MEMBERS = List.of(new NodeId("n0", 1), new NodeId("n1", 1), new NodeId("n2", 1));
 
     private final Scheduler scheduler = new Scheduler(1);
     private final NetworkFabric fabric = new NetworkFabric(scheduler);
     private final List<NodeId> fullMembers = new ArrayList<>();
+    private long rebuildBytes;
+
+    @Test
+    void leavesSpaceOfRunningRebuild() {
+        rebuildBytes = DELTA_BYTES;
+        assertThat(countAcceptedRequests(Duration.ofMillis(100), (_, _) -> 0)).isEqualTo(1);
+    }
 
     @Test
     void acceptsTwoRequestsThatArriveInOneOrder() {
@@ -64,14 +74,14 @@ class SpaceReservationsTest {
         UUID groupId = new UUID(0, 0);
         List<Long> grants = new ArrayList<>();
         primary.requestSpace(groupId, MEMBERS, DELTA_BYTES, DELTA_BYTES, grants::add);
-        scheduler.runUntil("the request is withdrawn", () -> primary.getTotalBytes() == 0, Duration.ofSeconds(10));
+        scheduler.runUntil("the request is withdrawn", () -> primary.countCompetingBytes(OTHER_GROUP_ID) == 0, Duration.ofSeconds(10));
         assertThat(primary.hasPendingQuery(groupId)).isTrue();
 
         primary.cancelQueries(groupId);
         scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(grants).isEmpty();
-        assertThat(nodes).allSatisfy(node -> assertThat(node.getTotalBytes()).isZero());
+        assertThat(nodes).allSatisfy(node -> assertThat(node.countCompetingBytes(OTHER_GROUP_ID)).isZero());
     }
 
     /** {@code computeRank} gives the order in which a receiver handles a sender's request. */
@@ -94,8 +104,10 @@ class SpaceReservationsTest {
                 StorageOptions.SMALL.reservedBytes() + (fullMembers.contains(member) ? 0 : 2 * DELTA_BYTES));
         Network network = fabric.attachNode(
                 member, loop, MEMBERS.stream().map(NodeId::name).toList());
-        var reservations = new SpaceReservations(
-                loop, network, DiskShardStore.open(loop, volume, StorageOptions.SMALL), new AtomicLong());
+        ShardStore store = DiskShardStore.open(loop, volume, StorageOptions.SMALL);
+store.getSpaceLedger().setReservation(SpaceLedger.Purpose.REBUILD, new UUID(2, 0), rebuildBytes);
+var reservations = new SpaceReservations(
+                loop, network, store, SpaceLedger.Purpose.RESYNC);
         network.registerHandler(GroupMessage.class, (sender, message) -> {
             if (message instanceof SpaceReservation request) {
                 int rank = computeRank.applyAsInt(MEMBERS.indexOf(sender), MEMBERS.indexOf(member));
