@@ -61,6 +61,16 @@ final class GroupFinder {
                             : status.peer().isRecordAwaited());
         }
 
+        /** Like {@link #isSplitUnknown}, and also true during a cut, in which the peer may have taken over. */
+        boolean mayBeSplitWithoutFlag() {
+            return isSplitUnknown()
+                    || (status != null
+                            && status.state() != CustodyState.STANDBY
+                            && !status.splitBrainRisk()
+                            && (status.protection() == Protection.PEER_UNREACHABLE
+                                    || (status.protection() == Protection.PAUSED && !reachesPeer())));
+        }
+
         boolean reachesPeer() {
             return status != null && status.peer() != null && status.peer().reachable();
         }
@@ -208,14 +218,24 @@ final class GroupFinder {
         if (!ignoreMissing) {
             checkNamesFound(selection.names(), groups);
         }
-        List<FoundGroup> matches = groups.stream()
-                .filter(group -> mayMatch(selection, group))
-                // A job reports a group without a status as failed, and does not change it.
-                .map(group -> selection.split() && query.equals(JOB_SELECTION) && group.isSplitUnknown()
+        List<FoundGroup> matches =
+                groups.stream().filter(group -> mayMatch(selection, group)).toList();
+        if (!ignoreMissing) {
+            checkHasMatches(matches, selection);
+        }
+        return selection.split() && query.equals(JOB_SELECTION) ? selectSplitGroupsForJob(groups, selection) : matches;
+    }
+
+    /** A job reports a group without a status as failed, and does not change it. */
+    private static List<FoundGroup> selectSplitGroupsForJob(List<FoundGroup> groups, GroupSelection selection) {
+        return groups.stream()
+                .map(group -> group.mayBeSplitWithoutFlag()
+                                && selection.matchesGroup(
+                                        true, group.requireStatus().labels())
                         ? new FoundGroup(group.placement(), null)
                         : group)
+                .filter(group -> mayMatch(selection, group))
                 .toList();
-        return ignoreMissing ? matches : requireMatches(matches, selection);
     }
 
     private Stream<FoundGroup> readMatches(List<Placement> placements, GroupSelection selection, StatusQuery query) {
@@ -226,7 +246,7 @@ final class GroupFinder {
                 .filter(group -> mayMatch(selection, group));
     }
 
-    private List<FoundGroup> requireMatches(List<FoundGroup> matches, GroupSelection selection) {
+    private void checkHasMatches(List<FoundGroup> matches, GroupSelection selection) {
         if (matches.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.EMPTY_SELECTION,
@@ -238,7 +258,6 @@ final class GroupFinder {
                                     selection.formatSelectorHint(),
                                     selection.split() ? SPLIT_EXPLANATION : ""));
         }
-        return matches;
     }
 
     static void checkSelection(GroupSelection selection) {

@@ -129,7 +129,7 @@ final class GroupReplica implements StateMachine {
                 shard.context(),
                 shard.admission(),
                 shard.scans(),
-shard.space().createGroupSpace(groupId, log),
+                shard.space().createGroupSpace(groupId, log),
                 shard.store().getStateBudget());
         primary = new GroupPrimary(context, writeTimes, resyncDataBytes, shard);
         shard.primaries().put(groupId, primary);
@@ -186,7 +186,8 @@ shard.space().createGroupSpace(groupId, log),
 
     private void recordBranchSize() {
         PeerBranch branch = state.getBranch();
-        shard.space().recordDiscardableBytes(
+        shard.space()
+                .recordDiscardableBytes(
                         groupId,
                         branch.awaitsAdoption() || branch.belongsToBackup() ? 0 : branch.estimateDataBytes(layers));
     }

@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import dev.custody.group.primary.ShardSpace;
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.delta.ChunkRelay;
 import dev.custody.group.delta.TransferScheduler;
@@ -14,7 +13,7 @@ import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
-import dev.custody.group.primary.SpaceReservations;
+import dev.custody.group.primary.ShardSpace;
 import dev.custody.group.primary.WriteAdmission;
 import dev.custody.group.rpc.AttachmentLister;
 import dev.custody.group.rpc.AttachmentQueries;
@@ -74,7 +73,7 @@ public final class Shard {
                 new ReadCredits(context.loop()),
                 WriteCredits.createPool(context.loop()),
                 new ShardSpace(context, store),
- new BranchBudget(context.loop(), branchLoad),
+                new BranchBudget(context.loop(), branchLoad),
                 ticker,
                 new PathMonitor(context, ticker, deferredTasks),
                 new OutageMonitor(context, ticker, this::leadsGroup),

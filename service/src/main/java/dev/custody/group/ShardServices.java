@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import dev.custody.group.primary.ShardSpace;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.io.ReadCredits;
 import dev.custody.group.peer.OutageMonitor;
@@ -9,7 +8,7 @@ import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
-import dev.custody.group.primary.SpaceReservations;
+import dev.custody.group.primary.ShardSpace;
 import dev.custody.group.primary.WriteAdmission;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.GroupClient;

@@ -1,6 +1,5 @@
 package dev.custody.replication;
 
-import dev.custody.storage.SpaceLedger;
 import dev.custody.model.Blocks;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
@@ -11,6 +10,7 @@ import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CopyStaging;
 import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaImport;
+import dev.custody.storage.SpaceLedger;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +132,9 @@ final class CopyReceiver {
                 && staging.prepareImport()) {
             bases = staging.listBases(!copy.isDamaged());
             long availableBytes = context.store().getAvailableBytes();
-            isAccepted = context.store().getSpaceLedger().tryReserveBytes(SpaceLedger.Purpose.REBUILD, offer.groupId(), offer.byteCount(), availableBytes);
+            isAccepted = context.store()
+                    .getSpaceLedger()
+                    .tryReserveBytes(SpaceLedger.Purpose.REBUILD, offer.groupId(), offer.byteCount(), availableBytes);
             reservedBytes = isAccepted ? offer.byteCount() : 0;
             failed = offer.byteCount() > availableBytes;
         }
@@ -143,9 +145,11 @@ final class CopyReceiver {
 
     private void releaseSpace(long byteCount) {
         if (reservedBytes > 0) {
-reservedBytes = Math.max(0, reservedBytes - byteCount);
-context.store().getSpaceLedger().setReservation(SpaceLedger.Purpose.REBUILD, offer.groupId(), reservedBytes);
-}
+            reservedBytes = Math.max(0, reservedBytes - byteCount);
+            context.store()
+                    .getSpaceLedger()
+                    .setReservation(SpaceLedger.Purpose.REBUILD, offer.groupId(), reservedBytes);
+        }
     }
 
     private void writeChunk(ReplicaImport target, ReplicaChunk chunk) {

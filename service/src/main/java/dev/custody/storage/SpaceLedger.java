@@ -1,11 +1,13 @@
 package dev.custody.storage;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.UUID;
-import java.util.Map;
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.HashMap;
 import java.util.List;
-import static java.util.Objects.requireNonNullElse;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
 /** The claims on one node's volume that its free space does not show, for all shards. Thread-safe. */
 public final class SpaceLedger {
     public enum Purpose {

@@ -78,6 +78,20 @@ class JobRoutesTest {
     }
 
     @Test
+    void reportsUnflaggedGroupAsFailedDuringCut() {
+        api.region.getGroup("b").peer =
+                new GroupReply.PeerStatus(false, CustodyState.STANDBY, 1, new UUID(0, 0), Protection.UNKNOWN, false);
+        api.region.getGroup("b").protection = Protection.PEER_UNREACHABLE;
+        api.region.getGroup("a").split = false;
+        api.expectError("POST", "/v1/jobs", RESYNC.formatted("{'split': true}"), ApiError.Code.EMPTY_SELECTION);
+
+        api.region.getGroup("a").split = true;
+        JobView job = api.post("/v1/jobs", RESYNC.formatted("{'split': true}"), JobView.class);
+
+        assertThat(job.results()).extracting(JobView.Result::outcome).containsExactly(Outcome.QUEUED, Outcome.FAILED);
+    }
+
+    @Test
     void keepsResolvedGroupsWhenSelectionNoLongerMatches() {
         JobView job = api.post("/v1/jobs", RESYNC.formatted("{'split': true}"), JobView.class);
         api.region.getGroup("a").split = false;

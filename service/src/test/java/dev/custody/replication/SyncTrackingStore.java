@@ -2,8 +2,8 @@ package dev.custody.replication;
 
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
-import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.ShardStore;
+import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.StateBudget;
 import java.util.HashMap;
 import java.util.List;

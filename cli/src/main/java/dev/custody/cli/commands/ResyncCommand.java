@@ -105,7 +105,11 @@ final class ResyncCommand extends JobSubmitCommand {
         preview.findDeletedSurvivors().printWarning(output);
         JobRunner.Order shownOrder = order.withPeerEpochs(preview.mapSurvivorEpochs());
         if (changeOptions.confirmed || changeOptions.dryRun) {
-            return shownOrder;
+            // The job would fail the groups that the warning has named, and no retry after a heal could then complete
+            // it.
+            return omittedSplits == null || omittedSplits.groups().isEmpty()
+                    ? shownOrder
+                    : shownOrder.withConfirmedGroups(Map.of(regionName, preview.mapLoserEpochs()));
         }
         askForConfirmation(preview.findUnwrittenSurvivors().formatQuestion("Stand down " + regionName));
         if (!preview.hasSameCustody(readPreview(cluster, regionName, order.groups()))) {

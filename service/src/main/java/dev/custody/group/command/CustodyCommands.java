@@ -15,7 +15,6 @@ import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
-import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.primary.StopResult;
 import dev.custody.group.rpc.GroupReply;
@@ -63,11 +62,8 @@ public final class CustodyCommands {
     private @Nullable StopResult unstoppedServersAtSeal;
 
     public CustodyCommands(
-            PrimaryContext context,
-            GroupMirror mirror,
-            ServerControl servers,
-            
-            BranchBudget branchBudget) {
+            PrimaryContext context, GroupMirror mirror, ServerControl servers, BranchBudget branchBudget) {
+
         this.context = context;
         this.space = new ResyncSpace(context);
         this.branchBudget = branchBudget;

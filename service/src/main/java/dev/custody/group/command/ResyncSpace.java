@@ -3,7 +3,6 @@ package dev.custody.group.command;
 import static dev.custody.group.primary.SpaceOverhead.addOverhead;
 import static dev.custody.group.primary.SpaceOverhead.removeOverhead;
 
-import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.state.GroupState;
@@ -16,7 +15,7 @@ final class ResyncSpace {
 
     private final PrimaryContext context;
     private final SpaceReservations reservations;
-        private boolean hasReservation;
+    private boolean hasReservation;
     private long nextRenewalMillis;
 
     ResyncSpace(PrimaryContext context) {
@@ -27,8 +26,7 @@ final class ResyncSpace {
     /** Returns the space that the delta can use, as far as this node knows the other resyncs. */
     long estimateUsableBytes(ResyncSize size) {
         return computeUsableBytes(
-                size,
-                context.getLog().getAvailableBytes() - reservations.countCompetingBytes(context.getGroupId()));
+                size, context.getLog().getAvailableBytes() - reservations.countCompetingBytes(context.getGroupId()));
     }
 
     /** Reserves the space on every member, and passes on what their answers leave of {@link #estimateUsableBytes}. */

@@ -1,6 +1,5 @@
 package dev.custody.group.delta;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.PeerRecord;
@@ -42,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -400,11 +400,14 @@ public final class CopyQueue {
             slot.closeTransfer();
             if (state == CopyProgress.State.NO_SPACE && progress.stagedAddress() == 0) {
                 selectSmallestCopy(_ -> true);
-            } else if (state == CopyProgress.State.NO_SPACE && measureShortageMillis(copy, nowMillis) >= STAGED_SHORTAGE_TIMEOUT_MILLIS) {
+            } else if (state == CopyProgress.State.NO_SPACE
+                    && measureShortageMillis(copy, nowMillis) >= STAGED_SHORTAGE_TIMEOUT_MILLIS) {
                 // Recovery points recur, so they could restart a staged copy indefinitely.
-                selectSmallestCopy(other -> other.equals(copy) || !getBackup(other).label().cause().isRecoveryPoint());
+                selectSmallestCopy(other ->
+                        other.equals(copy) || !getBackup(other).label().cause().isRecoveryPoint());
             }
-        } else if (state == CopyProgress.State.NO_SPACE && measureShortageMillis(copy, nowMillis) < SHORTAGE_TIMEOUT_MILLIS) {
+        } else if (state == CopyProgress.State.NO_SPACE
+                && measureShortageMillis(copy, nowMillis) < SHORTAGE_TIMEOUT_MILLIS) {
             slot.closeTransfer();
         } else {
             CommandResult result = describeRefusal(copy.backupId(), state);

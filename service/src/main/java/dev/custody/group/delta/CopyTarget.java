@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.BackupLosses;
 import dev.custody.group.primary.BackupRetention;
-import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.BackupCopies;

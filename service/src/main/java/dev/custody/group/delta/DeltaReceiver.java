@@ -1,10 +1,8 @@
 package dev.custody.group.delta;
 
 import dev.custody.custody.RegionCustody;
-import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ScanQueue;
-import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
@@ -39,11 +37,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     private final RateEstimator resyncLinkBytes = new RateEstimator(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
     private long peerDivergedBytes;
 
-    public DeltaReceiver(
-            PrimaryContext context,
-            PeerChannel channel,
-            TransferScheduler transfers,
-            ScanQueue scans) {
+    public DeltaReceiver(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, ScanQueue scans) {
         this.context = context;
         this.scans = scans;
         this.channel = channel;

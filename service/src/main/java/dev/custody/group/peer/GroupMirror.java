@@ -12,7 +12,6 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ServerControl;
-import dev.custody.group.primary.SpaceReservations;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;

@@ -1,27 +1,13 @@
 package dev.custody.group.primary;
 
-import dev.custody.model.NodeId;
-import dev.custody.model.Placement;
-import dev.custody.replication.Catalog;
-import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.FollowerWindow;
-import dev.custody.storage.ShardStore;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.UUID;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Limits a shard's peer branches and automatic copies to the node's time that nothing else needs. */
 public final class BranchBudget {
     private static final long RESYNC_IDLE_MILLIS = 1_000;
     private static final long MIN_COMPETING_BYTES = 1 << 20;
-    
 
     /** Covers the wait between two steps of a stand-down, and several advances of an idle primary. */
     private static final long MAX_SIGHTING_AGE_MILLIS = 15_000;

@@ -1,10 +1,11 @@
 package dev.custody.group.primary;
 
+import dev.custody.replication.ReplicatedLog;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.SpaceLedger;
-import dev.custody.replication.ReplicatedLog;
 import java.util.List;
 import java.util.function.Supplier;
+
 /** A primary's view of the space on its group's replicas. It knows their free space, and only its own node's ledger. */
 public final class GroupSpace {
     /** Optional data is discarded below one reserve of available space, so data that grows back is not discarded again. */
@@ -17,8 +18,12 @@ public final class GroupSpace {
     private final SpaceReservations resyncReservations;
     private final SpaceReservations reserveLocks;
 
-    GroupSpace(ShardStore store, ReplicatedLog log, Supplier<List<String>> memberNames,
-            SpaceReservations resyncReservations, SpaceReservations reserveLocks) {
+    GroupSpace(
+            ShardStore store,
+            ReplicatedLog log,
+            Supplier<List<String>> memberNames,
+            SpaceReservations resyncReservations,
+            SpaceReservations reserveLocks) {
         this.store = store;
         this.ledger = store.getSpaceLedger();
         this.log = log;
@@ -41,13 +46,17 @@ public final class GroupSpace {
 
     /** Returns what the fullest replica must free to have more than one reserve of unreserved space, or 0. */
     public long countMissingBytes() {
-        long reservedBytes = ledger.getReservedBytes(SpaceLedger.Purpose.REBUILD) + ledger.getReservedBytes(SpaceLedger.Purpose.RESYNC);
+        long reservedBytes = ledger.getReservedBytes(SpaceLedger.Purpose.REBUILD)
+                + ledger.getReservedBytes(SpaceLedger.Purpose.RESYNC);
         return Math.max(0, store.getReservedBytes() + 1 - findMinBytes(reservedBytes));
     }
 
     /** Returns a lower bound on what a shortage would discard, of any group, on each in-sync replica. */
     public long countDiscardableBytes() {
-        return memberNames.get().stream().mapToLong(ledger::getDiscardableBytes).min().orElse(0);
+        return memberNames.get().stream()
+                .mapToLong(ledger::getDiscardableBytes)
+                .min()
+                .orElse(0);
     }
 
     public SpaceReservations getResyncReservations() {

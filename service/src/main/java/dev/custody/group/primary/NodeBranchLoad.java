@@ -1,7 +1,5 @@
 package dev.custody.group.primary;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The part of {@link BranchBudget} that a node's shards share. Their loops have one monotonic clock. Thread-safe. */

@@ -38,7 +38,7 @@ public final class PrimaryContext {
     private final Layers layers;
     private final ShardContext shard;
     private final ScanQueue scans;
-private final GroupSpace space;
+    private final GroupSpace space;
     private final StateBudget stateBudget;
     private final WriteAdmission admission;
     private final LogLimits logLimits;
@@ -57,7 +57,8 @@ private final GroupSpace space;
             Layers layers,
             ShardContext shard,
             WriteAdmission writeAdmission,
-            ScanQueue scans, GroupSpace space,
+            ScanQueue scans,
+            GroupSpace space,
             StateBudget stateBudget) {
         this.placement = placement;
         this.log = log;
@@ -66,7 +67,7 @@ private final GroupSpace space;
         this.layers = layers;
         this.shard = shard;
         this.scans = scans;
-this.space = space;
+        this.space = space;
         this.stateBudget = stateBudget;
         this.admission = writeAdmission;
         this.logLimits = new LogLimits(shard.loop(), admission, placement.groupId());
@@ -129,9 +130,9 @@ this.space = space;
         return layers.markLostBlocks(log::isLostOnAllReplicas);
     }
 
-public GroupSpace getSpace() {
-return space;
-}
+    public GroupSpace getSpace() {
+        return space;
+    }
 
     StateBudget getStateBudget() {
         return stateBudget;

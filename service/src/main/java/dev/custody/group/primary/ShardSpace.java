@@ -1,19 +1,20 @@
 package dev.custody.group.primary;
 
-import dev.custody.storage.ShardStore;
-import java.util.Set;
-import dev.custody.storage.SpaceLedger;
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.replication.Catalog;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
-import java.util.Map;
+import dev.custody.storage.ShardStore;
+import dev.custody.storage.SpaceLedger;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.time.Duration;
-import dev.custody.replication.Catalog;
-import dev.custody.model.Placement;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
-import dev.custody.model.NodeId;
+
 /** Maintains the entries of one shard's groups in the node's {@link SpaceLedger}, whichever nodes lead them. */
 public final class ShardSpace {
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);

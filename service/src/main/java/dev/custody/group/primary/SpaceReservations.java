@@ -1,11 +1,11 @@
 package dev.custody.group.primary;
 
-import dev.custody.storage.SpaceLedger;
 import dev.custody.group.rpc.GroupMessage.SpaceAnswer;
 import dev.custody.group.rpc.GroupMessage.SpaceReservation;
 import dev.custody.model.NodeId;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.ShardStore;
+import dev.custody.storage.SpaceLedger;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.Collection;
@@ -14,9 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -42,8 +40,6 @@ public final class SpaceReservations {
 
     private static final int MAX_RETRY_COUNT = 2;
     private static final long MAX_RETRY_DELAY_MILLIS = 1_000;
-
-    
 
     private record Query(
             UUID groupId,
@@ -166,7 +162,7 @@ public final class SpaceReservations {
     /** {@code request} has been recorded. The unreserved space can be negative. */
     private SpaceAnswer createAnswer(SpaceReservation request) {
         // Each node has one lock, so a granted reservation of it excludes all others.
-long availableBytes = isLock ? 1 : store.getAvailableBytes();
+        long availableBytes = isLock ? 1 : store.getAvailableBytes();
         long totalBytes = countCompetingBytes(request.groupId()) + request.byteCount();
         return new SpaceAnswer(
                 request.queryId(),

@@ -1,7 +1,5 @@
 package dev.custody.group.primary;
 
-import dev.custody.storage.ShardStore;
-import dev.custody.storage.SpaceLedger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupMessage;
@@ -12,6 +10,8 @@ import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.storage.ShardStore;
+import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.DiskShardStore;
 import dev.custody.transport.Network;
@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -74,14 +73,19 @@ class SpaceReservationsTest {
         UUID groupId = new UUID(0, 0);
         List<Long> grants = new ArrayList<>();
         primary.requestSpace(groupId, MEMBERS, DELTA_BYTES, DELTA_BYTES, grants::add);
-        scheduler.runUntil("the request is withdrawn", () -> primary.countCompetingBytes(OTHER_GROUP_ID) == 0, Duration.ofSeconds(10));
+        scheduler.runUntil(
+                "the request is withdrawn",
+                () -> primary.countCompetingBytes(OTHER_GROUP_ID) == 0,
+                Duration.ofSeconds(10));
         assertThat(primary.hasPendingQuery(groupId)).isTrue();
 
         primary.cancelQueries(groupId);
         scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(grants).isEmpty();
-        assertThat(nodes).allSatisfy(node -> assertThat(node.countCompetingBytes(OTHER_GROUP_ID)).isZero());
+        assertThat(nodes)
+                .allSatisfy(node ->
+                        assertThat(node.countCompetingBytes(OTHER_GROUP_ID)).isZero());
     }
 
     /** {@code computeRank} gives the order in which a receiver handles a sender's request. */
@@ -105,9 +109,8 @@ class SpaceReservationsTest {
         Network network = fabric.attachNode(
                 member, loop, MEMBERS.stream().map(NodeId::name).toList());
         ShardStore store = DiskShardStore.open(loop, volume, StorageOptions.SMALL);
-store.getSpaceLedger().setReservation(SpaceLedger.Purpose.REBUILD, new UUID(2, 0), rebuildBytes);
-var reservations = new SpaceReservations(
-                loop, network, store, SpaceLedger.Purpose.RESYNC);
+        store.getSpaceLedger().setReservation(SpaceLedger.Purpose.REBUILD, new UUID(2, 0), rebuildBytes);
+        var reservations = new SpaceReservations(loop, network, store, SpaceLedger.Purpose.RESYNC);
         network.registerHandler(GroupMessage.class, (sender, message) -> {
             if (message instanceof SpaceReservation request) {
                 int rank = computeRank.applyAsInt(MEMBERS.indexOf(sender), MEMBERS.indexOf(member));
