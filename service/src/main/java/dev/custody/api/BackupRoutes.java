@@ -19,6 +19,7 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Listing, showing and downloading divergence backups. */
 final class BackupRoutes {
@@ -44,12 +45,13 @@ final class BackupRoutes {
                         "created_by",
                         "empty"),
                 Route.createGet("/v1/backups/{id}", call -> getBackup(call.getPathParameter("id"))),
-                Route.createGet("/v1/backups/{id}/disks/{disk}/changes", this::listChanges, "offset"),
+                Route.createGet("/v1/backups/{id}/disks/{disk}/changes", this::listChanges, "offset", "since"),
                 Route.createRawGet(
                         "/v1/backups/{id}/disks/{disk}/content",
                         Role.OPERATOR,
                         this::serveContent,
                         "offset",
+                        "since",
                         "skip_lost"));
     }
 
@@ -96,10 +98,13 @@ final class BackupRoutes {
         Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
         long sizeBytes = attachment.sizeBytes();
         long offset = call.getInteger("offset", 0, sizeBytes);
-        if (backup.changeList() == Backup.ChangeList.WHOLE_DISKS && offset < sizeBytes) {
+        String sinceBackupId = findEarlierBackupId(call, backup);
+        if (sinceBackupId == null && backup.changeList() == Backup.ChangeList.WHOLE_DISKS && offset < sizeBytes) {
             return new BackupChanges(List.of(new BackupChanges.Range(offset, sizeBytes - offset)), sizeBytes);
         }
-        var request = new GroupRequest.ListBackupChanges(attachment, offset);
+        GroupRequest<GroupReply.Allocation> request = sinceBackupId == null
+                ? new GroupRequest.ListBackupChanges(attachment, offset)
+                : new GroupRequest.ListAllocation(attachment, offset, sizeBytes - offset, sinceBackupId);
         GroupReply.Allocation changes = calls.callGroup(backup.group(), request, GroupCalls.COMMAND_TIMEOUT);
         if (changes.error() != null) {
             throw new ApiException(
@@ -118,12 +123,22 @@ final class BackupRoutes {
         BackupView backup = getBackup(call.getPathParameter("id"));
         Attachment attachment = attachDisk(backup, call.getPathParameter("disk"));
         long offset = call.getInteger("offset", 0, attachment.sizeBytes());
+        String sinceBackupId = findEarlierBackupId(call, backup);
         boolean skipsLostBlocks = call.getFlag("skip_lost");
         context.contentType(SparseStreamWriter.CONTENT_TYPE);
         // This avoids chunked encoding, which slows the JDK's client by a quarter. The stream has its own end marker.
         context.header("Connection", "close");
-        new DiskStreamer(calls, backup.group(), attachment, skipsLostBlocks)
+        new DiskStreamer(calls, backup.group(), attachment, sinceBackupId, skipsLostBlocks)
                 .writeContent(offset, context.res().getOutputStream());
+    }
+
+    private @Nullable String findEarlierBackupId(ApiCall call, BackupView backup) {
+        String backupId = call.findQueryParameter("since");
+        if (backupId != null && !getBackup(backupId).group().equals(backup.group())) {
+            throw ApiException.createInvalidRequest(
+                    "since=%s is no backup of group %s".formatted(backupId, backup.group()));
+        }
+        return backupId;
     }
 
     private Attachment attachDisk(BackupView backup, String diskName) {

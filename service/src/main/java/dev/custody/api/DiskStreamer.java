@@ -21,8 +21,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** Streams the allocated ranges of one disk. The next batches are read while the current one is sent. */
+/** Streams the allocated ranges of one disk, or its changes since an earlier backup. The next batches are read while the current one is sent. */
 final class DiskStreamer {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(25);
     private static final int READ_AHEAD_COUNT = 8;
@@ -33,15 +34,22 @@ final class DiskStreamer {
     private final GroupCalls calls;
     private final String groupName;
     private final Attachment attachment;
+    private final @Nullable String sinceBackupId;
     private final boolean skipsLostBlocks;
     private final Map<Long, CompletableFuture<GroupReply.AllocatedData>> reads = new HashMap<>();
 
     /** Unless {@code skipsLostBlocks}, the stream ends with an error at the first lost block. */
-    DiskStreamer(GroupCalls calls, String groupName, Attachment attachment, boolean skipsLostBlocks) {
+    DiskStreamer(
+            GroupCalls calls,
+            String groupName,
+            Attachment attachment,
+            @Nullable String sinceBackupId,
+            boolean skipsLostBlocks) {
         RequestMemory.reserveOutput(READ_AHEAD_MEMORY_BYTES);
         this.calls = calls;
         this.groupName = groupName;
         this.attachment = attachment;
+        this.sinceBackupId = sinceBackupId;
         this.skipsLostBlocks = skipsLostBlocks;
     }
 
@@ -56,7 +64,7 @@ final class DiskStreamer {
                 GroupReply.AllocatedData batch = GroupCalls.awaitReply(groupName, requireNonNull(reads.remove(offset)));
                 checkBatch(batch);
                 readAhead(offset, batch);
-                writeBlocks(batch.blocks(), startOffset, writer);
+                writeBatch(batch, Math.max(offset, startOffset), writer);
                 offset = batch.endOffset();
             }
             writer.writeEnd();
@@ -81,7 +89,10 @@ final class DiskStreamer {
         if (offset < attachment.sizeBytes() && !reads.containsKey(offset)) {
             reads.put(
                     offset,
-                    calls.startCall(groupName, new GroupRequest.ReadAllocated(attachment, offset), READ_TIMEOUT));
+                    calls.startCall(
+                            groupName,
+                            new GroupRequest.ReadAllocated(attachment, offset, false, sinceBackupId),
+                            READ_TIMEOUT));
         }
     }
 
@@ -95,9 +106,20 @@ final class DiskStreamer {
         }
     }
 
-    private void writeBlocks(BlockBatch blocks, long startOffset, SparseStreamWriter writer) throws IOException {
+    private void writeBatch(GroupReply.AllocatedData batch, long startOffset, SparseStreamWriter writer)
+            throws IOException {
+        BlockBatch blocks = batch.blocks();
         int dataBlockIndex = 0;
+        long gapOffset = startOffset;
         for (Extent extent : blocks.listExtents()) {
+            long extentOffset = Math.max(startOffset, Blocks.toOffset(attachment.diskNumber(), extent.startAddress()));
+            if (!batch.isIncremental()) {
+                writeZeroes(gapOffset, extentOffset, writer);
+            }
+            gapOffset = Math.min(batch.endOffset(), Blocks.toOffset(attachment.diskNumber(), extent.endAddress()));
+            if (extent.zero()) {
+                writeZeroes(extentOffset, gapOffset, writer);
+            }
             for (long address = extent.startAddress(); !extent.zero() && address < extent.endAddress(); ) {
                 int intactCount = countIntactBlocks(blocks, dataBlockIndex, (int) (extent.endAddress() - address));
                 long blockOffset = Blocks.toOffset(attachment.diskNumber(), address);
@@ -116,6 +138,16 @@ final class DiskStreamer {
                 address += Math.max(1, intactCount);
                 dataBlockIndex += Math.max(1, intactCount);
             }
+        }
+        if (!batch.isIncremental()) {
+            writeZeroes(gapOffset, batch.endOffset(), writer);
+        }
+    }
+
+    /** Only an increment states its zeroes. */
+    private void writeZeroes(long offset, long endOffset, SparseStreamWriter writer) throws IOException {
+        if (sinceBackupId != null && offset < endOffset) {
+            writer.writeZeroes(offset, endOffset - offset);
         }
     }
 

@@ -86,8 +86,14 @@ public final class DiskHandle {
     }
 
     public void listAllocation(long offset, long length, Consumer<GroupReply.Allocation> callback) {
+        listChanges(null, offset, length, callback);
+    }
+
+    /** Lists the ranges that may differ from the backup {@code sinceBackupId} or, if that is null, from zeroes. */
+    public void listChanges(
+            @Nullable String sinceBackupId, long offset, long length, Consumer<GroupReply.Allocation> callback) {
         sendQuery(
-                new GroupRequest.ListAllocation(attachment, offset, length),
+                new GroupRequest.ListAllocation(attachment, offset, length, sinceBackupId),
                 findRequestError(offset, length),
                 error -> new GroupReply.Allocation(error, List.of(), offset),
                 callback);

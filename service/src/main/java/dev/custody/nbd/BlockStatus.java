@@ -4,7 +4,7 @@ import dev.custody.group.rpc.GroupReply;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One descriptor of the {@code base:allocation} context. A hole reads as zeroes. */
+/** One descriptor of a {@link MetaContext}. A hole reads as zeroes or, in a dirty bitmap, is unchanged. */
 record BlockStatus(long length, boolean hole) {
     /** Describes the prefix of the requested range that {@code allocation} covers, merging adjacent data ranges. */
     static List<BlockStatus> describeAllocation(long offset, long length, GroupReply.Allocation allocation) {

@@ -7,11 +7,12 @@ import dev.custody.group.rpc.WritePayload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a connection's commands on its disk, and encodes their replies. A structured reply is always one chunk. */
+/** Runs a connection's commands on its disk, and encodes their replies. A structured reply is one chunk, or one for each meta context. */
 final class CommandExecutor {
     private static final int SIMPLE_HEADER_BYTES = 16;
     private static final int CHUNK_HEADER_BYTES = 20;
@@ -45,8 +46,7 @@ final class CommandExecutor {
                 disk.writePayload(offset, payload, error -> onReply.accept(encodeOutcome(request, error)));
             case Protocol.CMD_TRIM, Protocol.CMD_WRITE_ZEROES ->
                 disk.writeZeroes(offset, length, error -> onReply.accept(encodeOutcome(request, error)));
-            case Protocol.CMD_BLOCK_STATUS ->
-                disk.listAllocation(offset, length, reply -> onReply.accept(encodeBlockStatus(request, reply)));
+            case Protocol.CMD_BLOCK_STATUS -> queryBlockStatus(request, new ArrayList<>(), onReply);
             // Every answered write is durable already.
             case Protocol.CMD_FLUSH -> onReply.accept(encodeOutcome(request, null));
             default -> throw new IllegalStateException("command=%d passed validation".formatted(request.command()));
@@ -66,18 +66,37 @@ final class CommandExecutor {
                 .writeBytes(data);
     }
 
-    private ByteBuf encodeBlockStatus(Request request, GroupReply.Allocation reply) {
-        if (reply.error() != null) {
-            return encodeOutcome(request, reply.error());
+    /** Queries the meta contexts in turn. {@code replies} are those of the earlier ones. */
+    private void queryBlockStatus(Request request, List<List<BlockStatus>> replies, Consumer<ByteBuf> onReply) {
+        List<MetaContext> contexts = features.metaContexts();
+        if (replies.size() == contexts.size()) {
+            onReply.accept(encodeBlockStatus(request, replies));
+            return;
         }
-        List<BlockStatus> descriptors = BlockStatus.describeAllocation(request.offset(), request.length(), reply);
-        int maxCount = (request.flags() & Protocol.CMD_FLAG_REQ_ONE) != 0 ? 1 : MAX_DESCRIPTOR_COUNT;
-        int count = Math.min(descriptors.size(), maxCount);
-        ByteBuf output = encodeChunkHeader(request, Protocol.REPLY_TYPE_BLOCK_STATUS, (1 + 2 * count) * Integer.BYTES)
-                .writeInt(Protocol.ALLOCATION_CONTEXT_ID);
-        for (BlockStatus descriptor : descriptors.subList(0, count)) {
-            output.writeInt((int) descriptor.length())
-                    .writeInt(descriptor.hole() ? Protocol.STATE_HOLE | Protocol.STATE_ZERO : 0);
+        int maxCount = (request.flags() & Protocol.CMD_FLAG_REQ_ONE) != 0 ? 1 : MAX_DESCRIPTOR_COUNT / contexts.size();
+        disk.listChanges(contexts.get(replies.size()).sinceBackupId(), request.offset(), request.length(), reply -> {
+            if (reply.error() != null) {
+                onReply.accept(encodeOutcome(request, reply.error()));
+                return;
+            }
+            replies.add(BlockStatus.describeAllocation(request.offset(), request.length(), reply).stream()
+                    .limit(maxCount)
+                    .toList());
+            queryBlockStatus(request, replies, onReply);
+        });
+    }
+
+    private ByteBuf encodeBlockStatus(Request request, List<List<BlockStatus>> replies) {
+        ByteBuf output = allocator.ioBuffer();
+        for (int index = 0; index < replies.size(); index++) {
+            MetaContext context = features.metaContexts().get(index);
+            int flags = index == replies.size() - 1 ? Protocol.REPLY_FLAG_DONE : 0;
+            int payloadBytes = (1 + 2 * replies.get(index).size()) * Integer.BYTES;
+            appendChunkHeader(output, request, flags, Protocol.REPLY_TYPE_BLOCK_STATUS, payloadBytes)
+                    .writeInt(context.getId());
+            for (BlockStatus descriptor : replies.get(index)) {
+                output.writeInt((int) descriptor.length()).writeInt(context.encodeFlags(descriptor));
+            }
         }
         return output;
     }
@@ -129,10 +148,18 @@ final class CommandExecutor {
     }
 
     private ByteBuf encodeChunkHeader(Request request, int replyType, int payloadBytes) {
-        return allocator
-                .ioBuffer(CHUNK_HEADER_BYTES + payloadBytes)
-                .writeInt(Protocol.STRUCTURED_REPLY_MAGIC)
-                .writeShort(Protocol.REPLY_FLAG_DONE)
+        return appendChunkHeader(
+                allocator.ioBuffer(CHUNK_HEADER_BYTES + payloadBytes),
+                request,
+                Protocol.REPLY_FLAG_DONE,
+                replyType,
+                payloadBytes);
+    }
+
+    private static ByteBuf appendChunkHeader(
+            ByteBuf output, Request request, int flags, int replyType, int payloadBytes) {
+        return output.writeInt(Protocol.STRUCTURED_REPLY_MAGIC)
+                .writeShort(flags)
                 .writeShort(replyType)
                 .writeLong(request.cookie())
                 .writeInt(payloadBytes);

@@ -1,7 +1,9 @@
 package dev.custody.nbd;
 
+import java.util.List;
+
 /** The protocol extensions that a client has negotiated. */
-record Features(boolean structuredReplies, boolean allocationContext) {
+record Features(boolean structuredReplies, List<MetaContext> metaContexts) {
     int getTransmissionFlags(boolean readOnly) {
         int commonFlags = Protocol.FLAG_HAS_FLAGS
                 | Protocol.FLAG_SEND_FLUSH

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -38,8 +39,8 @@ final class Negotiation implements Phase {
     private boolean tlsStarted;
     private boolean structuredReplies;
 
-    /** The export for which the client selected {@code base:allocation}. */
-    private @Nullable String allocationExportName;
+    /** The meta contexts that the client has selected, which are those of one export name at most. */
+    private Map<String, List<MetaContext>> contextsByExport = Map.of();
 
     Negotiation(
             ClientConnection connection,
@@ -194,7 +195,7 @@ final class Negotiation implements Phase {
     private void handleMetaContext(int option, @Nullable OptionPayload payload) {
         boolean selecting = option == Protocol.OPT_SET_META_CONTEXT;
         if (selecting) {
-            allocationExportName = null;
+            contextsByExport = Map.of();
         }
         if (payload == null) {
             sendMalformedError(option);
@@ -205,12 +206,33 @@ final class Negotiation implements Phase {
             return;
         }
         List<String> queries = payload.queries();
-        boolean matches = queries.contains(Protocol.ALLOCATION_CONTEXT)
-                || (!selecting && (queries.isEmpty() || queries.contains("base:")));
-        if (selecting && matches) {
-            allocationExportName = payload.exportName();
+        List<MetaContext> contexts = new ArrayList<>();
+        if (queries.contains(Protocol.ALLOCATION_CONTEXT)
+                || (!selecting && (queries.isEmpty() || queries.contains("base:")))) {
+            contexts.add(MetaContext.ALLOCATION);
         }
-        sendAnswer(matches ? OptionReplies.encodeAllocationContext(option) : OptionReplies.encodeAck(option));
+        Runnable sendContexts = () -> {
+            if (selecting) {
+                contextsByExport = Map.of(payload.exportName(), contexts);
+            }
+            sendAnswer(OptionReplies.encodeMetaContexts(option, contexts));
+        };
+        ExportName earlier = MetaContext.findEarlierExport(ExportName.parseName(payload.exportName()), queries);
+        if (earlier == null || !security.getPeerGrants(channel).allowsGroup(earlier.groupName())) {
+            sendContexts.run();
+            return;
+        }
+        // A backup program makes a full copy if the bitmap is not offered, and fails if it cannot be read.
+        cancelTimeout();
+        ShardEndpoint shard = shards.get(earlier.getShardIndex());
+        shard.loop()
+                .execute(() -> shard.gateway().describeDisk(earlier, connection.getClientAddress(), result -> {
+                    if (result instanceof AttachResult.Attached(var handle)) {
+                        handle.closeHandle();
+                        contexts.add(new MetaContext(earlier.backupId()));
+                    }
+                    acceptor.execute(sendContexts);
+                }));
     }
 
     private void handleInfo(int option, @Nullable OptionPayload payload) {
@@ -239,7 +261,7 @@ final class Negotiation implements Phase {
         }
         cancelTimeout();
         ShardEndpoint shard = shards.get(export.getShardIndex());
-        var features = new Features(structuredReplies, exportName.equals(allocationExportName));
+        var features = new Features(structuredReplies, contextsByExport.getOrDefault(exportName, List.of()));
         Consumer<AttachResult> handleResult = result -> acceptor.execute(() -> {
             switch (result) {
                 case AttachResult.Refused(var message) -> refuseExport(option, Protocol.REP_ERR_UNKNOWN, message);

@@ -40,11 +40,14 @@ final class OptionReplies {
         return appendAck(output, Protocol.OPT_LIST);
     }
 
-    static ByteBuf encodeAllocationContext(int option) {
-        byte[] text = Protocol.ALLOCATION_CONTEXT.getBytes(UTF_8);
-        ByteBuf output = appendHeader(Unpooled.buffer(), option, Protocol.REP_META_CONTEXT, Integer.BYTES + text.length)
-                .writeInt(option == Protocol.OPT_SET_META_CONTEXT ? Protocol.ALLOCATION_CONTEXT_ID : 0)
-                .writeBytes(text);
+    static ByteBuf encodeMetaContexts(int option, List<MetaContext> contexts) {
+        ByteBuf output = Unpooled.buffer();
+        for (MetaContext context : contexts) {
+            byte[] text = context.getName().getBytes(UTF_8);
+            appendHeader(output, option, Protocol.REP_META_CONTEXT, Integer.BYTES + text.length)
+                    .writeInt(option == Protocol.OPT_SET_META_CONTEXT ? context.getId() : 0)
+                    .writeBytes(text);
+        }
         return appendAck(output, option);
     }
 

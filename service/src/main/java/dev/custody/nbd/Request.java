@@ -59,7 +59,7 @@ record Request(int flags, int command, long cookie, long offset, long length) {
         if ((flags & ~validFlags) != 0) {
             return "flags=0x%x are invalid for command=%d".formatted(flags, command);
         }
-        if (command == Protocol.CMD_BLOCK_STATUS && !features.allocationContext()) {
+        if (command == Protocol.CMD_BLOCK_STATUS && features.metaContexts().isEmpty()) {
             return "no meta context was negotiated for this export";
         }
         if (isOversized()) {

@@ -510,6 +510,7 @@ paths:
         - $ref: '#/components/parameters/BackupId'
         - $ref: '#/components/parameters/DiskName'
         - $ref: '#/components/parameters/Offset'
+        - $ref: '#/components/parameters/SinceBackup'
       responses:
         '200':
           description: OK
@@ -524,10 +525,12 @@ paths:
         the CRC32C of those four (4). Type 1 starts the stream, and its value is the disk size. Type 2 carries the
         data at offset value. Type 3 ends the stream, and its value is the total of the data lengths. Type 4 ends a
         failed stream with a UTF-8 message. Type 5 has the offset of a 4 KiB block that no replica can supply.
+        Type 6, sent only with since, has the offset of a range of zeroes, and its length (8) as the payload.
       parameters:
         - $ref: '#/components/parameters/BackupId'
         - $ref: '#/components/parameters/DiskName'
         - $ref: '#/components/parameters/Offset'
+        - $ref: '#/components/parameters/SinceBackup'
         - $ref: '#/components/parameters/SkipLost'
       responses:
         '200':
@@ -544,6 +547,11 @@ components:
     NodeName: {name: node, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     RequestId: {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/RequestId'}}
     AttachedGroup: {name: group, in: query, schema: {$ref: '#/components/schemas/Name'}}
+    SinceBackup:
+      name: since
+      in: query
+      description: Another backup of the group in this region. The response covers every range that differs from it
+      schema: {type: string}
     SkipLost:
       name: skip_lost
       in: query

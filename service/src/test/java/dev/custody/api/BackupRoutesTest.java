@@ -284,7 +284,7 @@ class BackupRoutesTest {
             extents.add(new Extent(Blocks.toAddress(2, position), Blocks.toAddress(2, position) + 1, zero));
             data.write(blocks, position, zero ? 0 : BLOCK_BYTES);
         }
-        return new GroupReply.AllocatedData(null, BlockBatch.create(extents, data.toByteArray()), endOffset);
+        return new GroupReply.AllocatedData(null, BlockBatch.create(extents, data.toByteArray()), endOffset, false);
     }
 
     private byte[] downloadDisk(int offset) throws IOException {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.model.Blocks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +103,7 @@ final class AbandonedConnectionTest {
 
     @Test
     void offersSeveralConnectionsOnlyOnAReadOnlyExport() {
-        var features = new Features(true, false);
+        var features = new Features(true, List.of());
 
         assertThat(features.getTransmissionFlags(false) & Protocol.FLAG_CAN_MULTI_CONN)
                 .isZero();

@@ -115,6 +115,18 @@ public final class ApiClient {
                 : url;
     }
 
+    /** Returns the NBD URL of the live storage node at {@code nodeIndex}, modulo their count. */
+    public URI chooseGateway(int nodeIndex) {
+        List<NodeList.NodeView> nodes = listNodes().nodes().stream()
+                .filter(node -> node.live() && node.storage())
+                .toList();
+        if (nodes.isEmpty()) {
+            throw new ApiException(
+                    ApiError.Code.UNAVAILABLE, "region %s lists no live storage node".formatted(regionName));
+        }
+        return resolveNbdUrl(nodes.get(Math.floorMod(nodeIndex, nodes.size())));
+    }
+
     public RegionStatus getStatus() {
         return sendRequest("/v1/status", null, RegionStatus.class);
     }
@@ -197,12 +209,8 @@ public final class ApiClient {
         return sendRequest(formatBackupPath(Names.formatForkId(backupId)), null, BackupView.class);
     }
 
-    BackupChanges listBackupChanges(String backupId, String diskName, long offset) {
-        return sendRequest(
-                "%s/disks/%s/changes?offset=%s"
-                        .formatted(formatBackupPath(backupId), Names.checkName("disk", diskName), offset),
-                null,
-                BackupChanges.class);
+    BackupChanges listBackupChanges(String backupId, @Nullable String sinceId, String diskName, long offset) {
+        return sendRequest(formatDiskPath(backupId, sinceId, diskName, "changes", offset), null, BackupChanges.class);
     }
 
     public JobView submitJob(JobRequest request) {
@@ -257,10 +265,9 @@ public final class ApiClient {
                 () -> sendChange(formatJobPath(requestId) + "/cancel", Map.of(), JobView.class, false));
     }
 
-    /** Opens the sparse stream of a backup's disk, from {@code offset} on. */
-    InputStream openBackupDisk(String backupId, String diskName, long offset) {
-        String path = "%s/disks/%s/content?skip_lost=true&offset=%s"
-                .formatted(formatBackupPath(backupId), Names.checkName("disk", diskName), offset);
+    /** Opens the sparse stream of a backup's disk, from {@code offset} on. With {@code sinceId}, it is an increment. */
+    InputStream openBackupDisk(String backupId, @Nullable String sinceId, String diskName, long offset) {
+        String path = formatDiskPath(backupId, sinceId, diskName, "content", offset) + "&skip_lost=true";
         return endpoints.runOnAnyNode(node -> node.openResponse(path, null, STREAM_READ_TIMEOUT));
     }
 
@@ -348,6 +355,13 @@ public final class ApiClient {
 
     private static String formatBackupPath(String backupId) {
         return "/v1/backups/" + Names.checkId("backup", backupId);
+    }
+
+    private static String formatDiskPath(
+            String backupId, @Nullable String sinceId, String diskName, String resource, long offset) {
+        return "%s/disks/%s/%s?offset=%s"
+                        .formatted(formatBackupPath(backupId), Names.checkName("disk", diskName), resource, offset)
+                + (sinceId == null ? "" : "&since=" + Names.checkId("backup", sinceId));
     }
 
     private static String formatJobPath(String requestId) {

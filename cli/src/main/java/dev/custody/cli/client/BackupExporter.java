@@ -7,7 +7,6 @@ import dev.custody.api.model.SparseStreamReader;
 import dev.custody.config.Directories;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.LostRange;
-import dev.custody.model.Names;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -19,9 +18,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Exports a backup as sparse raw files and a manifest. The files are written in a hidden staging directory and get their
+ * Exports a backup as sparse raw files or as an increment, with a manifest. The files are written in a hidden staging directory and get their
  * names only when all are durable, the manifest last, so no failure leaves a partial file under a final name.
  */
 public final class BackupExporter {
@@ -42,9 +42,14 @@ public final class BackupExporter {
 
     /** Creates {@code outputDirectory} if it is missing, and never replaces a file in it. */
     public ExportManifest exportBackup(String backupId, Path outputDirectory) throws IOException {
-        List<BackupView> copies = cluster.listBackupCopies(backupId);
-        BackupView backup = copies.getFirst();
-        List<String> fileNames = listFileNames(backup);
+        return exportBackup(backupId, null, outputDirectory);
+    }
+
+    /** With {@code sinceId}, exports only the changes since that backup. */
+    public ExportManifest exportBackup(String backupId, @Nullable String sinceId, Path outputDirectory)
+            throws IOException {
+        List<BackupView> copies = BackupInspector.listCopies(cluster, backupId, sinceId);
+        List<String> fileNames = listFileNames(copies.getFirst(), sinceId);
         for (String fileName : fileNames) {
             if (Files.exists(outputDirectory.resolve(fileName), LinkOption.NOFOLLOW_LINKS)) {
                 throw new IOException(outputDirectory.resolve(fileName)
@@ -54,7 +59,7 @@ public final class BackupExporter {
         Path stagingDirectory = Files.createTempDirectory(Directories.createDurably(outputDirectory), STAGING_PREFIX);
         List<Path> uncommittedFiles = new ArrayList<>();
         try {
-            ExportManifest manifest = writeFiles(copies, stagingDirectory);
+            ExportManifest manifest = writeFiles(copies, sinceId, stagingDirectory);
             for (String fileName : fileNames) {
                 uncommittedFiles.add(Files.move(stagingDirectory.resolve(fileName), outputDirectory.resolve(fileName)));
                 syncPath(outputDirectory);
@@ -74,7 +79,7 @@ public final class BackupExporter {
 
     /** Renames the remaining files of an export that was killed after its first rename, when all were durable. */
     public static void finishRenames(BackupView backup, Path directory) throws IOException {
-        List<String> fileNames = listFileNames(backup);
+        List<String> fileNames = listFileNames(backup, null);
         if (!Files.exists(directory.resolve(fileNames.getFirst()))
                 || Files.exists(directory.resolve(MANIFEST_FILE_NAME))) {
             return;
@@ -111,7 +116,7 @@ public final class BackupExporter {
             return false;
         }
         for (DiskSpec disk : backup.spec().listDisks()) {
-            Path file = directory.resolve(formatFileName(disk));
+            Path file = directory.resolve(ExportManifest.formatFileName(disk.name(), null));
             if (!Files.exists(file)) {
                 return false;
             }
@@ -123,22 +128,25 @@ public final class BackupExporter {
         return true;
     }
 
-    private ExportManifest writeFiles(List<BackupView> copies, Path directory) throws IOException {
+    private ExportManifest writeFiles(List<BackupView> copies, @Nullable String sinceId, Path directory)
+            throws IOException {
         BackupView backup = copies.getFirst();
         List<ApiClient> regions =
                 copies.stream().map(copy -> cluster.getRegion(copy.storedIn())).toList();
         List<ExportManifest.Disk> disks = new ArrayList<>();
         List<LostRange> lostRanges = new ArrayList<>();
         for (DiskSpec disk : backup.spec().listDisks()) {
-            try (DiskDownload download = new DiskDownload(regions, backup.id(), disk, 0, warningListener);
-                    SparseFileWriter writer = new SparseFileWriter(directory.resolve(formatFileName(disk)), disk)) {
+            Path file = directory.resolve(ExportManifest.formatFileName(disk.name(), sinceId));
+            try (DiskDownload download = new DiskDownload(regions, backup.id(), sinceId, disk, 0, warningListener);
+                    DiskFileWriter writer =
+                            sinceId == null ? new SparseFileWriter(file, disk) : new IncrementWriter(file, disk)) {
                 copyChunks(download, writer);
                 disks.add(writer.finishFile());
                 lostRanges.addAll(download.listLostRanges());
             }
         }
-        ExportManifest manifest =
-                new ExportManifest(ExportManifest.FORMAT_VERSION, backup.withLostRanges(lostRanges), disks);
+        ExportManifest manifest = new ExportManifest(
+                ExportManifest.getFormatVersion(sinceId), backup.withLostRanges(lostRanges), sinceId, disks);
         Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
         Files.writeString(
                 manifestFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
@@ -146,26 +154,23 @@ public final class BackupExporter {
         return manifest;
     }
 
-    private void copyChunks(DiskDownload download, SparseFileWriter writer) throws IOException {
+    private void copyChunks(DiskDownload download, DiskFileWriter writer) throws IOException {
         for (SparseStreamReader.Chunk chunk = download.readChunk(); chunk != null; chunk = download.readChunk()) {
             if (Thread.currentThread().isInterrupted()) {
                 throw IncompleteException.createForInterrupt();
             }
-            writer.writeData(chunk.offset(), chunk.data());
+            writer.writeChunk(chunk);
             receivedBytes += chunk.data().length;
             progressListener.accept(receivedBytes);
         }
     }
 
-    private static List<String> listFileNames(BackupView backup) {
+    private static List<String> listFileNames(BackupView backup, @Nullable String sinceId) {
         return Stream.concat(
-                        backup.spec().listDisks().stream().map(BackupExporter::formatFileName),
+                        backup.spec().listDisks().stream()
+                                .map(disk -> ExportManifest.formatFileName(disk.name(), sinceId)),
                         Stream.of(MANIFEST_FILE_NAME))
                 .toList();
-    }
-
-    private static String formatFileName(DiskSpec disk) {
-        return Names.checkName("disk", disk.name()) + ".raw";
     }
 
     private static void syncPath(Path path) throws IOException {

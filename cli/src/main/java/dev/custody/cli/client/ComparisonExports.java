@@ -1,11 +1,9 @@
 package dev.custody.cli.client;
 
-import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobView;
-import dev.custody.api.model.NodeList;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.JobAction;
@@ -94,7 +92,8 @@ public final class ComparisonExports implements AutoCloseable {
                 "CUSTODY_DISK_COUNT",
                 String.valueOf(diskNames.size())));
         sourcesByRole.forEach((role, source) -> {
-            URI gateway = retrier.retryRequest(() -> chooseGateway(source));
+            URI gateway = retrier.retryRequest(() -> cluster.getRegion(source.storedIn())
+                    .chooseGateway(source.id().hashCode()));
             Set<String> sourceDiskNames = Set.copyOf(listDiskNames(source));
             for (int index = 0; index < diskNames.size(); index++) {
                 String diskName = diskNames.get(index);
@@ -151,18 +150,6 @@ public final class ComparisonExports implements AutoCloseable {
                 .orElseThrow(() ->
                         new IOException("the survivor's snapshot %s has expired or was deleted; repeat the command"
                                 .formatted(snapshotId)));
-    }
-
-    private URI chooseGateway(BackupView source) {
-        ApiClient region = cluster.getRegion(source.storedIn());
-        List<NodeList.NodeView> nodes = region.listNodes().nodes().stream()
-                .filter(node -> node.live() && node.storage())
-                .toList();
-        if (nodes.isEmpty()) {
-            throw new ApiException(
-                    ApiError.Code.UNAVAILABLE, "region %s lists no live storage node".formatted(source.storedIn()));
-        }
-        return region.resolveNbdUrl(nodes.get(Math.floorMod(source.id().hashCode(), nodes.size())));
     }
 
     private List<JobView.Result> runJob(ApiClient region, JobRunner.Order order) {

@@ -21,6 +21,7 @@ final class DiskDownload implements Closeable {
     private final ApiClient region;
     private List<ApiClient> otherRegions;
     private final String backupId;
+    private final @Nullable String sinceId;
     private final DiskSpec disk;
     private final Consumer<String> warningListener;
     private final Deadline deadline = new Deadline(null);
@@ -29,10 +30,11 @@ final class DiskDownload implements Closeable {
     private @Nullable SparseStreamReader reader;
     private long nextOffset;
 
-    /** {@code regions} store the backup, and the first is read. */
+    /** {@code regions} store the backup, and the first is read. With {@code sinceId}, only the changes since that backup are. */
     DiskDownload(
             List<ApiClient> regions,
             String backupId,
+            @Nullable String sinceId,
             DiskSpec disk,
             long startOffset,
             Consumer<String> warningListener) {
@@ -40,6 +42,7 @@ final class DiskDownload implements Closeable {
         this.otherRegions = regions.subList(1, regions.size());
         this.nextOffset = startOffset;
         this.backupId = backupId;
+        this.sinceId = sinceId;
         this.disk = disk;
         this.warningListener = warningListener;
     }
@@ -54,7 +57,7 @@ final class DiskDownload implements Closeable {
         for (int failureCount = 1; nextOffset < disk.sizeBytes(); failureCount++) {
             try {
                 SparseStreamReader.Chunk chunk = getReader().readChunk();
-                nextOffset = chunk == null ? disk.sizeBytes() : chunk.offset() + chunk.data().length;
+                nextOffset = chunk == null ? disk.sizeBytes() : chunk.offset() + chunk.length();
                 if (chunk != null && chunk.isLost()) {
                     chunk = recoverBlock(chunk);
                 }
@@ -82,7 +85,7 @@ final class DiskDownload implements Closeable {
         if (otherRegions.isEmpty()) {
             return lostBlock;
         }
-        try (var download = new DiskDownload(otherRegions, backupId, disk, lostBlock.offset(), warningListener)) {
+        try (var download = new DiskDownload(otherRegions, backupId, null, disk, lostBlock.offset(), warningListener)) {
             SparseStreamReader.Chunk chunk = download.readChunk();
             return chunk == null || chunk.isLost() || chunk.offset() != lostBlock.offset()
                     ? lostBlock
@@ -99,7 +102,7 @@ final class DiskDownload implements Closeable {
     private SparseStreamReader getReader() throws IOException {
         if (reader == null) {
             response = new OutageRetrier(deadline, warningListener)
-                    .retryRequest(() -> region.openBackupDisk(backupId, disk.name(), nextOffset));
+                    .retryRequest(() -> region.openBackupDisk(backupId, sinceId, disk.name(), nextOffset));
             reader = new SparseStreamReader(response);
             if (reader.getSizeBytes() != disk.sizeBytes()) {
                 throw new IOException(

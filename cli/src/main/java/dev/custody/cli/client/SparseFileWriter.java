@@ -1,18 +1,12 @@
 package dev.custody.cli.client;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
-
-import dev.custody.model.Digests;
+import dev.custody.api.model.SparseStreamReader;
+import dev.custody.cli.client.SparseDigest.Range;
 import dev.custody.model.DiskSpec;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -24,17 +18,12 @@ import java.util.concurrent.Future;
  * Writes a disk as a raw file with holes for its zero blocks, and computes {@link ExportManifest.Disk}. Hashing, writing
  * and syncing each run on a thread of their own, one batch behind the download.
  */
-final class SparseFileWriter implements Closeable {
-    private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
-
+final class SparseFileWriter implements DiskFileWriter {
     private static final int BATCH_BYTES = 4 << 20;
-
-    /** Consecutive blocks that are not zero, at {@code diskOffset}. */
-    private record Range(long diskOffset, byte[] data, int startIndex, int endIndex) {}
 
     private final Path path;
     private final DiskSpec disk;
-    private final MessageDigest digest = Digests.createSha256();
+    private final SparseDigest digest = new SparseDigest();
     private final RandomAccessFile file;
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private List<Range> batch = new ArrayList<>();
@@ -49,49 +38,33 @@ final class SparseFileWriter implements Closeable {
         this.file = new RandomAccessFile(path.toFile(), "rw");
     }
 
-    /** Calls come in ascending order of {@code offset}, which is a multiple of the block size. */
-    void writeData(long offset, byte[] data) throws IOException {
-        int runStart = 0;
-        for (int blockStart = 0; blockStart < data.length; blockStart += BLOCK_BYTES) {
-            int length = Math.min(BLOCK_BYTES, data.length - blockStart);
-            if (Arrays.equals(data, blockStart, blockStart + length, ZERO_BLOCK, 0, length)) {
-                addRange(offset, data, runStart, blockStart);
-                runStart = blockStart + length;
-            }
+    @Override
+    public void writeChunk(SparseStreamReader.Chunk chunk) throws IOException {
+        for (Range range : SparseDigest.listRanges(chunk.offset(), chunk.data())) {
+            batch.add(range);
+            dataBytes += range.endIndex() - range.startIndex();
         }
-        addRange(offset, data, runStart, data.length);
-        batchBytes += data.length;
+        batchBytes += chunk.data().length;
         if (batchBytes >= BATCH_BYTES) {
             submitBatch();
         }
     }
 
-    /** Extends the file to the disk's size and makes it durable. */
-    ExportManifest.Disk finishFile() throws IOException {
+    @Override
+    public ExportManifest.Disk finishFile() throws IOException {
         submitBatch();
         awaitTasks(batchTasks);
         awaitTasks(List.of(syncTask));
         file.setLength(disk.sizeBytes());
         file.getFD().sync();
         return new ExportManifest.Disk(
-                disk.name(),
-                path.getFileName().toString(),
-                disk.sizeBytes(),
-                dataBytes,
-                HexFormat.of().formatHex(digest.digest()));
+                disk.name(), path.getFileName().toString(), disk.sizeBytes(), dataBytes, digest.finishDigest(), null);
     }
 
     @Override
     public void close() throws IOException {
         executor.close();
         file.close();
-    }
-
-    private void addRange(long offset, byte[] data, int startIndex, int endIndex) {
-        if (startIndex < endIndex) {
-            batch.add(new Range(offset + startIndex, data, startIndex, endIndex));
-            dataBytes += endIndex - startIndex;
-        }
     }
 
     private void submitBatch() throws IOException {
@@ -103,17 +76,8 @@ final class SparseFileWriter implements Closeable {
         List<Range> ranges = batch;
         batch = new ArrayList<>();
         batchBytes = 0;
-        batchTasks = List.of(executor.submit(() -> hashRanges(ranges)), executor.submit(() -> writeRanges(ranges)));
-    }
-
-    private void hashRanges(List<Range> ranges) {
-        for (Range range : ranges) {
-            for (int index = range.startIndex(); index < range.endIndex(); index += BLOCK_BYTES) {
-                digest.update(
-                        ByteBuffer.allocate(Long.BYTES).putLong(0, range.diskOffset() + index - range.startIndex()));
-                digest.update(range.data(), index, Math.min(BLOCK_BYTES, range.endIndex() - index));
-            }
-        }
+        batchTasks = List.of(
+                executor.submit(() -> ranges.forEach(digest::addRange)), executor.submit(() -> writeRanges(ranges)));
     }
 
     private Path writeRanges(List<Range> ranges) throws IOException {

@@ -10,8 +10,10 @@ import dev.custody.model.Backup;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "changes", description = "List the ranges of a backup that were written since its fork.")
 final class BackupChangesCommand extends ClusterCommand {
@@ -23,17 +25,24 @@ final class BackupChangesCommand extends ClusterCommand {
     @Mixin
     private BackupReference reference;
 
+    @Option(
+            names = "--since",
+            paramLabel = "EARLIER_ID",
+            description = "Compare with this backup of the same group, and not with the fork.")
+    private @Nullable String sinceId;
+
     @Override
     int runCommand(ClusterClient cluster) {
-        BackupView backup = Collections.min(
-                reference.restrictClient(cluster).listBackupCopies(reference.id),
-                Comparator.comparing(BackupView::changeList));
+        List<BackupView> copies = BackupInspector.listCopies(reference.restrictClient(cluster), reference.id, sinceId);
+        BackupView backup = sinceId != null
+                ? copies.getFirst()
+                : Collections.min(copies, Comparator.comparing(BackupView::changeList));
         BackupInspector inspector = new BackupInspector(cluster.getRegion(backup.storedIn()), reference.id);
         List<Disk> disks = backup.spec().listDisks().stream()
-                .map(disk -> describeDisk(disk.name(), inspector.listChanges(disk)))
+                .map(disk -> describeDisk(disk.name(), inspector.listChanges(disk, sinceId)))
                 .toList();
-        boolean isExact = backup.changeList() == Backup.ChangeList.EXACT;
-        if (!isExact) {
+        boolean isExact = sinceId == null && backup.changeList() == Backup.ChangeList.EXACT;
+        if (!isExact && sinceId == null) {
             output.printWarning("the copy in %s is not known to have the backup's fork, so the list %s"
                     .formatted(
                             backup.storedIn(),

@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "backup",
-        description = "Create, inspect, export, restore and delete backups.",
+        description = "Create, inspect, export, import, restore and delete backups.",
         subcommands = {
             BackupCreateCommand.class,
             BackupListCommand.class,
@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             BackupChangesCommand.class,
             BackupVerifyCommand.class,
             BackupExportCommand.class,
+            BackupImportCommand.class,
             BackupRunCommand.class,
             BackupRestoreCommand.class,
             BackupCopyCommand.class,

@@ -3,6 +3,7 @@ package dev.custody.cli.commands;
 import static dev.custody.cli.commands.Formats.formatBytes;
 
 import dev.custody.api.model.BackupView;
+import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.BackupExporter;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -38,8 +40,18 @@ final class BackupExportCommand extends BackupReadCommand {
                     "Export the disks as they were at the fork, the last state that both sides shared. Its ID is ID-fork.")
     private boolean fork;
 
+    @Option(
+            names = "--since",
+            paramLabel = "EARLIER_ID",
+            description =
+                    "Write only the changes since this backup of the same group, as DISK.changes, for backup import.")
+    private @Nullable String sinceId;
+
     @Override
     int runCommand(ClusterClient cluster) throws IOException {
+        if (sinceId != null && !selectionOptions.isSingleId()) {
+            throw new CommandException(ExitCode.USAGE, "--since needs a single backup ID");
+        }
         if (!selectionOptions.isSingleId()) {
             return exportSelection(cluster);
         }
@@ -50,7 +62,7 @@ final class BackupExportCommand extends BackupReadCommand {
                         regions,
                         output::printWarning,
                         receivedBytes -> progress.printProgress(formatBytes(receivedBytes) + " exported"))
-                .exportBackup(fork ? regions.getFork(backupId).id() : backupId, outputDirectory);
+                .exportBackup(fork ? regions.getFork(backupId).id() : backupId, sinceId, outputDirectory);
         output.printResult(manifest, () -> formatFiles(manifest));
         if (manifest.label().lostRanges().isEmpty()) {
             return ExitCode.DONE;

@@ -15,7 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SparseStreamReader {
     /** The content of the disk at {@code offset}. If {@code isLost}, {@code data} is zeroes in place of that content. */
-    public record Chunk(long offset, byte[] data, boolean isLost) {}
+    public record Chunk(long offset, long length, byte[] data, boolean isLost) {
+        public Chunk(long offset, byte[] data, boolean isLost) {
+            this(offset, data.length, data, isLost);
+        }
+
+        /** Returns whether the chunk is an increment's range of zeroes, which has no {@code data}. */
+        public boolean isZeroRange() {
+            return data.length < length;
+        }
+    }
 
     private record Frame(byte type, long value, byte[] payload) {}
 
@@ -52,6 +61,13 @@ public final class SparseStreamReader {
         if (frame.type() == SparseStreamWriter.LOST && frame.value() >= endOffset && frame.value() < sizeBytes) {
             endOffset = Math.min(sizeBytes, frame.value() + Blocks.BLOCK_BYTES);
             return new Chunk(frame.value(), new byte[(int) (endOffset - frame.value())], true);
+        }
+        if (frame.type() == SparseStreamWriter.ZEROES && frame.payload().length == Long.BYTES) {
+            long length = ByteBuffer.wrap(frame.payload()).getLong();
+            if (frame.value() >= endOffset && length > 0 && length <= sizeBytes - frame.value()) {
+                endOffset = frame.value() + length;
+                return new Chunk(frame.value(), length, new byte[0], false);
+            }
         }
         if (frame.type() != SparseStreamWriter.DATA
                 || frame.value() < endOffset

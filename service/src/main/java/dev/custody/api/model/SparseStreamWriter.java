@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 
 /**
  * Encodes the response of {@code GET /v1/backups/{id}/disks/{disk}/content[?offset=N]}: the ranges of a disk that hold
- * data, in order. The rest reads as zero.
+ * data, in order. The rest reads as zero or, in an increment, equals the earlier backup.
  *
  * <p>Layout, big-endian: an 8-byte magic number, then frames. A frame is its type (1 byte), a value (8), the payload
  * length (4), the payload, and the CRC32C of all four (4). The first frame is {@code START} and the last is
@@ -35,6 +35,9 @@ public final class SparseStreamWriter {
     /** Its value is the offset of a block that no replica can supply. It is sent only to a client that asks for it. */
     static final byte LOST = 5;
 
+    /** Its value is the offset of a range of zeroes, and its payload the length. Only an increment has it. */
+    static final byte ZEROES = 6;
+
     static final int FRAME_HEADER_BYTES = 13;
     static final int MAX_PAYLOAD_BYTES = 4 << 20;
 
@@ -57,6 +60,15 @@ public final class SparseStreamWriter {
                     Math.min(MAX_PAYLOAD_BYTES, length - position));
         }
         dataBytes += length;
+    }
+
+    public void writeZeroes(long diskOffset, long length) throws IOException {
+        writeFrame(
+                ZEROES,
+                diskOffset,
+                ByteBuffer.allocate(Long.BYTES).putLong(length).array(),
+                0,
+                Long.BYTES);
     }
 
     public void writeLostBlock(long diskOffset) throws IOException {

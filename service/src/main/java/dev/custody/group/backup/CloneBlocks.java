@@ -121,7 +121,10 @@ public final class CloneBlocks {
             long maxEndAddress,
             Consumer<CopiedRange> onCopied) {
         var request = new GroupRequest.ReadAllocated(
-                origin.attachDisk(diskNumber), Blocks.toOffset(diskNumber, startAddress), /* isForStoredCopy= */ true);
+                origin.attachDisk(diskNumber),
+                Blocks.toOffset(diskNumber, startAddress),
+                /* isForStoredCopy= */ true,
+                null);
         otherGroups.callUntilAnswered(
                 origin.groupName(),
                 request,

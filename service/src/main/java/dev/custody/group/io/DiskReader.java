@@ -131,7 +131,15 @@ public final class DiskReader {
     }
 
     public void listAllocation(GroupRequest.ListAllocation request, Consumer<? super Allocation> respond) {
-        listRanges(Layers.EMPTY, request, respond);
+        Long baseLayerId = findBaseLayerId(request.attachment(), request.sinceBackupId());
+        if (baseLayerId == null) {
+            respond.accept(new Allocation(DiskError.UNKNOWN_BACKUP, List.of(), 0));
+        } else if (baseLayerId == Layers.EMPTY && request.sinceBackupId() != null) {
+            var range = new ByteRange(request.offset(), request.length());
+            respond.accept(new Allocation(null, List.of(range), range.offset() + range.length()));
+        } else {
+            listRanges(baseLayerId, request, respond);
+        }
     }
 
     public void listBackupChanges(GroupRequest.ListBackupChanges request, Consumer<? super Allocation> respond) {
@@ -171,14 +179,15 @@ public final class DiskReader {
     }
 
     public void readAllocated(GroupRequest.ReadAllocated request, Consumer<? super AllocatedData> respond) {
-        Consumer<DiskError> fail = error -> respond.accept(new AllocatedData(error, BlockBatch.EMPTY, 0));
+        Consumer<DiskError> fail = error -> respond.accept(new AllocatedData(error, BlockBatch.EMPTY, 0, false));
         Attachment attachment = request.attachment();
         DiskError error = checkAccess(context.getCommitted(), attachment, request.offset(), 1);
-        if (error != null) {
-            fail.accept(error);
+        Long baseLayerId = findBaseLayerId(attachment, request.sinceBackupId());
+        if (error != null || baseLayerId == null) {
+            fail.accept(error != null ? error : DiskError.UNKNOWN_BACKUP);
             return;
         }
-        Layers.Query query = createQuery(Layers.EMPTY, attachment, request.offset(), attachment.sizeBytes());
+        Layers.Query query = createQuery(baseLayerId, attachment, request.offset(), attachment.sizeBytes());
         Layers layers =
                 request.isForStoredCopy() ? context.getLayersForStoredCopy() : context.getLayersWithLostBlocks();
         layers.readChangesInBackground(
@@ -191,7 +200,8 @@ public final class DiskReader {
                             slice.blocks(),
                             Math.min(
                                     attachment.sizeBytes(),
-                                    Blocks.toOffset(attachment.diskNumber(), slice.endAddress()))));
+                                    Blocks.toOffset(attachment.diskNumber(), slice.endAddress())),
+                            baseLayerId != Layers.EMPTY));
                 },
                 damage -> reportDamage(damage, fail));
     }
@@ -216,6 +226,26 @@ public final class DiskReader {
                 Blocks.toEndAddress(attachment.diskNumber(), endOffset),
                 EXPORT_BLOCK_COUNT,
                 MAX_LISTED_EXTENTS);
+    }
+
+    /**
+     * Returns the layer of the backup {@code sinceBackupId}, or null if either backup is unknown. Without such an ID, or if
+     * that backup has another disk or none under the attachment's number, it is {@link Layers#EMPTY}.
+     */
+    private @Nullable Long findBaseLayerId(Attachment attachment, @Nullable String sinceBackupId) {
+        if (sinceBackupId == null) {
+            return Layers.EMPTY;
+        }
+        GroupState state = context.getCommitted();
+        StoredBackup earlier = state.findBackupOrFork(sinceBackupId);
+        StoredBackup later = attachment.backupId() == null ? null : state.findBackupOrFork(attachment.backupId());
+        if (earlier == null || later == null) {
+            return null;
+        }
+        String diskName = later.layout().diskNames().get(attachment.diskNumber());
+        boolean hasDisk = earlier.layout().findDisk(diskName) != null
+                && earlier.layout().diskNames().indexOf(diskName) == attachment.diskNumber();
+        return hasDisk ? earlier.layerId() : Layers.EMPTY;
     }
 
     private long findLayerId(Attachment attachment) {

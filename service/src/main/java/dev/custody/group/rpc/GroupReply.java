@@ -275,10 +275,16 @@ public sealed interface GroupReply {
 
     record ByteRange(@Wire(1) long offset, @Wire(2) long length) {}
 
-    /** All the data blocks from the requested offset to {@code endOffset}; the last block may extend past the disk. */
+    /**
+     * All the data blocks from the requested offset to {@code endOffset}; the last block may extend past the disk.
+     *
+     * @param isIncremental whether the omitted ranges equal the request's earlier backup; otherwise they are zero
+     */
     @Wire(14)
     record AllocatedData(
             @Wire(1) @Nullable DiskError error,
             @Wire(2) BlockBatch blocks,
-            @Wire(3) long endOffset) implements GroupReply {}
+            @Wire(3) long endOffset,
+            @Wire(4) boolean isIncremental)
+            implements GroupReply {}
 }

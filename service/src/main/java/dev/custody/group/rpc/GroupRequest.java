@@ -306,12 +306,18 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(2) long offset,
             @Wire(3) int length) implements GroupRequest<GroupReply.Data> {}
 
-    /** Lists the ranges that hold data in a prefix of the given range. */
+    /** Lists the ranges that hold data or, with {@code sinceBackupId}, that may differ from that backup, in a prefix of the given range. */
     @Wire(21)
     record ListAllocation(
             @Wire(1) Attachment attachment,
             @Wire(2) long offset,
-            @Wire(3) long length) implements GroupRequest<GroupReply.Allocation> {}
+            @Wire(3) long length,
+            @Wire(4) @Nullable String sinceBackupId)
+            implements GroupRequest<GroupReply.Allocation> {
+        public ListAllocation(Attachment attachment, long offset, long length) {
+            this(attachment, offset, length, null);
+        }
+    }
 
     /** Like {@link ListAllocation}, for the ranges of a backup's disk that were written since its fork. */
     @Wire(22)
@@ -322,14 +328,17 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Reads about 1 MiB of the data blocks at or after the block-aligned {@code offset}, skipping holes.
      *
      * @param isForStoredCopy whether a damaged block that an absent replica may hold fails the read, and is not marked as lost
+     * @param sinceBackupId unless null, only the blocks that may differ from that backup are read, with zero extents for holes
      */
     @Wire(23)
     record ReadAllocated(
             @Wire(1) Attachment attachment,
             @Wire(2) long offset,
-            @Wire(3) boolean isForStoredCopy) implements GroupRequest<GroupReply.AllocatedData> {
+            @Wire(3) boolean isForStoredCopy,
+            @Wire(4) @Nullable String sinceBackupId)
+            implements GroupRequest<GroupReply.AllocatedData> {
         public ReadAllocated(Attachment attachment, long offset) {
-            this(attachment, offset, false);
+            this(attachment, offset, false, null);
         }
     }
 }

@@ -23,6 +23,7 @@ final class LinuxFileCalls {
     /** The longest {@link #readIfCached} and {@link #readBytes}. */
     static final int MAX_READ_BYTES = 256 << 10;
 
+    private static final int O_RDONLY = 0;
     private static final int O_RDWR = 2;
     private static final int O_DIRECT = 0x4000;
     private static final int O_CLOEXEC = 0x80000;
@@ -74,7 +75,11 @@ final class LinuxFileCalls {
     private LinuxFileCalls() {}
 
     static int openFile(Path path) throws IOException {
-        return (int) checkResult("open", callOpen(path, 0));
+        return (int) checkResult("open", callOpen(path, O_RDWR));
+    }
+
+    static int openFileForReading(Path path) throws IOException {
+        return (int) checkResult("open", callOpen(path, O_RDONLY));
     }
 
     /**
@@ -82,7 +87,7 @@ final class LinuxFileCalls {
      * system does not support that at this alignment or for so many sources, or if it is full.
      */
     static boolean tryWriteDurably(Path path, long position, List<ByteBuffer> sources) throws IOException {
-        long openResult = callOpen(path, O_DIRECT);
+        long openResult = callOpen(path, O_RDWR | O_DIRECT);
         if (openResult == -EINVAL) {
             return false;
         }
@@ -121,7 +126,7 @@ final class LinuxFileCalls {
      * @throws CorruptDataException if a sector is unreadable
      */
     static boolean tryReadUncached(Path path, long position, ByteBuffer target) throws IOException {
-        long openResult = callOpen(path, O_DIRECT);
+        long openResult = callOpen(path, O_RDWR | O_DIRECT);
         if (openResult == -EINVAL) {
             return false;
         }
@@ -238,7 +243,7 @@ final class LinuxFileCalls {
     private static long callOpen(Path path, int flags) throws NoSuchFileException {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment pathName = arena.allocateFrom(path.toString());
-            long result = invokeCall(state -> (int) OPEN.invokeExact(state, pathName, O_RDWR | O_CLOEXEC | flags));
+            long result = invokeCall(state -> (int) OPEN.invokeExact(state, pathName, O_CLOEXEC | flags));
             if (result == -ENOENT) {
                 throw new NoSuchFileException(path.toString());
             }

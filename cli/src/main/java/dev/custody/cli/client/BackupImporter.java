@@ -1,0 +1,188 @@
+package dev.custody.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyResult.Change;
+import dev.custody.api.model.GroupDetail;
+import dev.custody.api.model.GroupFile;
+import dev.custody.api.model.GroupHistory;
+import dev.custody.api.model.Json;
+import dev.custody.api.model.SparseStreamReader.Chunk;
+import dev.custody.cli.nbd.NbdClient;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Creates a group from exported files. Until all its data is written, the group has no drivers, no schedule and only the label
+ * {@link #LABEL_KEY}, so that no server starts on it and no selector takes it for the finished group.
+ */
+public final class BackupImporter {
+    public static final String LABEL_KEY = "incomplete-import";
+
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ClusterClient cluster;
+    private final ApiClient region;
+    private final ExportChain chain;
+    private final Order order;
+    private final Deadline deadline;
+    private final Consumer<String> warningListener;
+    private final OutageRetrier retrier;
+    private final String importId;
+    private long readBytes;
+
+    public record Order(String requestId, String groupName, String regionName, boolean startServers, boolean force) {}
+
+    public BackupImporter(
+            ClusterClient cluster,
+            ExportChain chain,
+            Order order,
+            Deadline deadline,
+            Consumer<String> warningListener) {
+        this.cluster = cluster;
+        this.chain = chain;
+        this.order = order;
+        this.deadline = deadline;
+        this.warningListener = warningListener;
+        region = cluster.getRegion(order.regionName());
+        retrier = new OutageRetrier(deadline, warningListener);
+        importId = UUID.nameUUIDFromBytes((order.requestId() + chain.listBackupIds()).getBytes(UTF_8))
+                .toString();
+    }
+
+    /** Returns whether an earlier command with this request ID has created and completed the group. */
+    public boolean isComplete() {
+        return retrier.retryRequest(() -> region.findHistory(order.groupName())).stream()
+                .flatMap(history -> history.events().reversed().stream())
+                .takeWhile(event -> !event.action().equals("delete_group"))
+                .filter(event -> event.requestId().equals(order.requestId())
+                        && event.action().equals("change_spec"))
+                .map(GroupHistory.Event::detail)
+                .anyMatch(detail -> detail.contains(importId));
+    }
+
+    /** Checks that the group can be created, or is this request's incomplete one, and that its final spec is accepted. */
+    public GroupApplier.Result checkGroup() {
+        boolean exists = retrier.retryRequest(() -> region.findGroup(order.groupName()))
+                .filter(detail -> detail.spec() == null || !detail.spec().describesDeletedGroup())
+                .isPresent();
+        GroupApplier.Result result = applySpec(buildIncompleteSpec(), true);
+        if (exists ? result.change() != Change.UNCHANGED : result.change() == Change.UPDATED) {
+            return new GroupApplier.Result(
+                    order.groupName(),
+                    order.regionName(),
+                    Outcome.REFUSED,
+                    Change.REFUSED,
+                    RefusalReason.GROUP_EXISTS,
+                    "group %s exists; choose another name or, to continue an import, repeat it with its --request-id"
+                            .formatted(order.groupName()),
+                    List.of());
+        }
+        return result.outcome() == Outcome.DONE ? applySpec(buildFinalSpec(order.startServers()), true) : result;
+    }
+
+    public void verifyFiles(LongConsumer totalBytesListener) throws IOException {
+        readBytes = 0;
+        for (String diskName : chain.listDiskNames()) {
+            chain.readDisk(diskName, chunk -> recordProgress(chunk, totalBytesListener));
+        }
+    }
+
+    public GroupApplier.Result importGroup(LongConsumer totalBytesListener) throws IOException {
+        // The verification can take hours, in which the name may be taken.
+        GroupApplier.Result check = checkGroup();
+        GroupApplier.Result creation =
+                check.outcome() == Outcome.DONE ? applySpec(buildIncompleteSpec(), false) : check;
+        if (creation.outcome() != Outcome.DONE) {
+            return creation;
+        }
+        long epoch = getEpochOfIncompleteGroup();
+        readBytes = 0;
+        for (String diskName : chain.listDiskNames()) {
+            try (var upload = new DiskUpload(index -> connectDisk(diskName, epoch, index), deadline, warningListener)) {
+                chain.readDisk(diskName, chunk -> {
+                    upload.addChunk(chunk);
+                    recordProgress(chunk, totalBytesListener);
+                });
+                upload.writeBatch();
+            }
+        }
+        return applySpec(buildFinalSpec(order.startServers()), false);
+    }
+
+    private void recordProgress(Chunk chunk, LongConsumer totalBytesListener) {
+        if (Thread.currentThread().isInterrupted()) {
+            throw IncompleteException.createForInterrupt();
+        }
+        if (deadline.hasExpired()) {
+            throw new IncompleteException("timeout: the import has stopped");
+        }
+        readBytes += chunk.data().length;
+        totalBytesListener.accept(readBytes);
+    }
+
+    private NbdClient connectDisk(String diskName, long epoch, int nodeIndex) throws IOException {
+        getEpochOfIncompleteGroup();
+        URI gateway = retrier.retryRequest(
+                () -> region.chooseGateway(order.groupName().hashCode() + nodeIndex));
+        return NbdClient.connect(gateway, "%s/%s@%d".formatted(order.groupName(), diskName, epoch), WRITE_TIMEOUT);
+    }
+
+    /** Throws unless the group still belongs to this import. */
+    private long getEpochOfIncompleteGroup() {
+        return retrier.retryRequest(() -> {
+            GroupDetail detail = region.findGroup(order.groupName()).orElse(null);
+            if (detail == null || detail.spec() == null) {
+                throw new ApiException(
+                        ApiError.Code.UNAVAILABLE, "group %s does not answer".formatted(order.groupName()));
+            }
+            if (!importId.equals(detail.spec().labels().get(LABEL_KEY))) {
+                throw new ApiException(
+                        ApiError.Code.REFUSED,
+                        "group %s no longer has the label %s=%s, so the import has stopped"
+                                .formatted(order.groupName(), LABEL_KEY, importId));
+            }
+            return Objects.requireNonNull(detail.group().status()).epoch();
+        });
+    }
+
+    /** Both regions check a spec, but only the importing one applies it: a peer that has taken over lacks data. */
+    private GroupApplier.Result applySpec(ObjectNode spec, boolean dryRun) {
+        var file = new GroupFile(List.of(Json.MAPPER.convertValue(spec, GroupFile.Group.class)));
+        return new GroupApplier(
+                        dryRun ? cluster : cluster.restrictToRegion(order.regionName()),
+                        deadline,
+                        warningListener,
+                        order.force())
+                .applyFile(file, dryRun).stream()
+                        .min(Comparator.comparing(
+                                result -> result.outcome() == Outcome.DONE || result.outcome() == Outcome.CANCELLED))
+                        .orElseThrow();
+    }
+
+    private ObjectNode buildIncompleteSpec() {
+        ObjectNode spec = buildFinalSpec(false).retain("name", "active_region", "priority", "servers");
+        spec.putObject("labels").put(LABEL_KEY, importId);
+        return spec;
+    }
+
+    private ObjectNode buildFinalSpec(boolean keepsDrivers) {
+        ObjectNode spec = chain.getSpec().deepCopy();
+        spec.remove("auto_takeover_millis");
+        if (!keepsDrivers) {
+            spec.path("servers").forEach(server -> ((ObjectNode) server).remove("driver"));
+        }
+        return spec.put("name", order.groupName()).put("active_region", order.regionName());
+    }
+}

@@ -1,0 +1,112 @@
+package dev.custody.cli.client;
+
+import dev.custody.api.model.SparseStreamReader.Chunk;
+import dev.custody.cli.nbd.NbdClient;
+import dev.custody.cli.nbd.NbdException;
+import dev.custody.model.Blocks;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes chunks to a live disk over NBD, in batches. After a failure, a new connection repeats the batch and so fences the old one. */
+final class DiskUpload implements Closeable {
+    private static final int BATCH_BYTES = 32 << 20;
+    private static final int MAX_ZEROES_BYTES = 1 << 30;
+    private static final int MAX_CONSECUTIVE_FAILURES = 8;
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(500);
+
+    interface Connector {
+        /** Each {@code connectionIndex} selects the next node. */
+        NbdClient openConnection(int connectionIndex) throws IOException;
+    }
+
+    private final Connector connector;
+    private final Deadline deadline;
+    private final Consumer<String> warningListener;
+    private List<Chunk> batch = new ArrayList<>();
+    private long batchBytes;
+    private int connectionCount;
+    private @Nullable NbdClient connection;
+
+    DiskUpload(Connector connector, Deadline deadline, Consumer<String> warningListener) {
+        this.connector = connector;
+        this.deadline = deadline;
+        this.warningListener = warningListener;
+    }
+
+    void addChunk(Chunk chunk) {
+        // NBD does not order requests in flight, so those of one batch must not overlap.
+        if (batchBytes >= BATCH_BYTES
+                || (!batch.isEmpty()
+                        && chunk.offset()
+                                < batch.getLast().offset() + batch.getLast().length())) {
+            writeBatch();
+        }
+        batch.add(chunk);
+        batchBytes += Math.max(Blocks.BLOCK_BYTES, chunk.data().length);
+    }
+
+    /** Returns once every chunk that was added is acknowledged. */
+    void writeBatch() {
+        List<Chunk> chunks = batch;
+        batch = new ArrayList<>();
+        batchBytes = 0;
+        try {
+            writeWithRetries(chunks);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+
+    private void writeWithRetries(List<Chunk> chunks) throws IOException {
+        for (int failureCount = 1; ; failureCount++) {
+            try {
+                NbdClient client = connection != null ? connection : connector.openConnection(connectionCount++);
+                connection = client;
+                // A frozen node blocks the sender, which only closing the connection ends.
+                client.awaitReply(CompletableFuture.completedFuture(chunks)
+                        .thenComposeAsync(_ -> sendChunks(client, chunks), BackgroundTasks.EXECUTOR));
+                return;
+            } catch (IOException exception) {
+                if (failureCount == MAX_CONSECUTIVE_FAILURES
+                        || deadline.hasExpired()
+                        || (exception instanceof NbdException refusal
+                                && refusal.getErrorCode() == NbdException.ENOSPC)) {
+                    throw exception;
+                }
+                close();
+                deadline.sleepFor(RECONNECT_DELAY);
+                warningListener.accept(exception.getMessage() + "; resuming on another node");
+            }
+        }
+    }
+
+    private static CompletableFuture<Void> sendChunks(NbdClient client, List<Chunk> chunks) {
+        List<CompletableFuture<Void>> replies = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            if (!chunk.isZeroRange()) {
+                replies.add(client.writeAsync(chunk.offset(), chunk.data()));
+                continue;
+            }
+            for (long sentBytes = 0; sentBytes < chunk.length(); sentBytes += MAX_ZEROES_BYTES) {
+                replies.add(client.writeZeroesAsync(
+                        chunk.offset() + sentBytes, (int) Math.min(MAX_ZEROES_BYTES, chunk.length() - sentBytes)));
+            }
+        }
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
+    }
+}

@@ -1,0 +1,145 @@
+package dev.custody.cli.client;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.Json;
+import dev.custody.api.model.SparseStreamReader.Chunk;
+import dev.custody.model.DiskSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A full export and its increments, which together hold the disks of the last one's backup. */
+public final class ExportChain {
+    private record Export(
+            String id,
+            @Nullable String sinceId,
+            JsonNode spec,
+            boolean hasLostRanges,
+            Map<String, DiskFileReader> readersByDisk) {}
+
+    private final List<Export> exports = new ArrayList<>();
+
+    /** Reads the manifests, and throws unless each follows the one before. */
+    public ExportChain(List<Path> directories) throws IOException {
+        String previousId = null;
+        for (Path directory : directories) {
+            Export export = readExport(directory);
+            if (!Objects.equals(export.sinceId(), previousId)) {
+                throw new IOException("%s holds %s, expected %s; list a full export, and then its increments in order"
+                        .formatted(directory, describeKind(export.sinceId()), describeKind(previousId)));
+            }
+            exports.add(export);
+            previousId = export.id();
+        }
+    }
+
+    public List<String> listBackupIds() {
+        return exports.stream().map(Export::id).toList();
+    }
+
+    public List<String> listBackupsWithLostRanges() {
+        return exports.stream().filter(Export::hasLostRanges).map(Export::id).toList();
+    }
+
+    JsonNode getSpec() {
+        return exports.getLast().spec();
+    }
+
+    List<String> listDiskNames() {
+        return List.copyOf(exports.getLast().readersByDisk().keySet());
+    }
+
+    /** Passes on the writes that, in this order, turn an empty disk into the last backup's. Throws after any file that is damaged. */
+    void readDisk(String diskName, Consumer<Chunk> consumer) throws IOException {
+        // After a restore in place, a backup can lack a disk of the one before, or have a smaller one.
+        List<DiskFileReader> readers = exports.reversed().stream()
+                .map(export -> export.readersByDisk().get(diskName))
+                .takeWhile(Objects::nonNull)
+                .toList()
+                .reversed();
+        for (int index = 0; index < readers.size(); index++) {
+            long endOffset = readers.stream()
+                    .skip(index)
+                    .mapToLong(reader -> reader.disk().sizeBytes())
+                    .min()
+                    .orElseThrow();
+            readers.get(index).readChunks(chunk -> {
+                if (chunk.offset() < endOffset) {
+                    consumer.accept(truncateChunk(chunk, endOffset - chunk.offset()));
+                }
+            });
+        }
+    }
+
+    private static Chunk truncateChunk(Chunk chunk, long maxLength) {
+        return chunk.length() <= maxLength
+                ? chunk
+                : new Chunk(
+                        chunk.offset(),
+                        maxLength,
+                        Arrays.copyOf(chunk.data(), (int) Math.min(chunk.data().length, maxLength)),
+                        false);
+    }
+
+    private static Export readExport(Path directory) throws IOException {
+        Path manifestFile = directory.resolve(BackupExporter.MANIFEST_FILE_NAME);
+        try {
+            return parseManifest(Json.MAPPER.readTree(Files.readAllBytes(manifestFile)), directory);
+        } catch (JsonProcessingException | IllegalArgumentException exception) {
+            throw new IOException("%s is invalid: %s".formatted(manifestFile, exception.getMessage()), exception);
+        }
+    }
+
+    private static Export parseManifest(JsonNode manifest, Path directory) throws JsonProcessingException {
+        String sinceId = manifest.path("since").textValue();
+        if (manifest.required("format_version").asInt() != ExportManifest.getFormatVersion(sinceId)) {
+            throw new IllegalArgumentException("format_version=%s, expected %d for %s"
+                    .formatted(
+                            manifest.get("format_version"),
+                            ExportManifest.getFormatVersion(sinceId),
+                            describeKind(sinceId)));
+        }
+        Map<String, DiskFileReader> readersByDisk = new LinkedHashMap<>();
+        for (JsonNode disk : manifest.required("disks")) {
+            String diskName = disk.required("name").asText();
+            readersByDisk.put(
+                    diskName,
+                    new DiskFileReader(
+                            directory.resolve(ExportManifest.formatFileName(diskName, sinceId)),
+                            Json.MAPPER.treeToValue(disk, ExportManifest.Disk.class),
+                            sinceId != null));
+        }
+        List<DiskSpec> fileDisks = readersByDisk.values().stream()
+                .map(reader -> new DiskSpec(reader.disk().name(), reader.disk().sizeBytes()))
+                .toList();
+        List<DiskSpec> specDisks = new ArrayList<>();
+        for (JsonNode server : manifest.requiredAt("/spec/servers")) {
+            for (JsonNode disk : server.required("disks")) {
+                specDisks.add(Json.MAPPER.treeToValue(disk, DiskSpec.class));
+            }
+        }
+        if (!fileDisks.equals(specDisks)) {
+            throw new IllegalArgumentException(
+                    "its disks %s differ from those of its spec, %s".formatted(fileDisks, specDisks));
+        }
+        return new Export(
+                manifest.required("id").asText(),
+                sinceId,
+                manifest.required("spec"),
+                !manifest.path("lost_ranges").isEmpty(),
+                readersByDisk);
+    }
+
+    private static String describeKind(@Nullable String sinceId) {
+        return sinceId == null ? "a full export" : "the increment since " + sinceId;
+    }
+}
