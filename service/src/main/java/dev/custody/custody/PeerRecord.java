@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param atFork whether it has stood down, or is being reseeded, and has not yet received the survivor's delta
  * @param branchSnapshotId the newest snapshot of the peer branch that it holds, which is no part of its live history
  * @param epochFloor see {@link RegionCustody#epochFloor}
+ * @param resumedTerm the term in which the sender last resumed from its disks, with no replica running; 0 if it never has
+ * @param resumedIndex the end of the log on those disks
+ * @param checkedPeerTerm the receiver's {@code resumedTerm} that the sender has checked for a rollback
  */
 public record PeerRecord(
         @Wire(1) @Stored("logIndex") long logIndex,
@@ -21,10 +24,24 @@ public record PeerRecord(
         @Wire(3) @Stored("snapshotIds") List<UUID> snapshotIds,
         @Wire(4) @Stored("atFork") boolean atFork,
         @Wire(5) @Stored("branchSnapshotId") @Nullable UUID branchSnapshotId,
-        @Wire(6) @Stored("epochFloor") long epochFloor) {
+        @Wire(6) @Stored("epochFloor") long epochFloor,
+        @Wire(7) @Stored("resumedTerm") long resumedTerm,
+        @Wire(8) @Stored("resumedIndex") long resumedIndex,
+        @Wire(9) @Stored("checkedPeerTerm") long checkedPeerTerm) {
+    /** How far the peer's log is known to have reached. */
+    public record Progress(long resumedTerm, long logIndex) {}
+
 
     public PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
-        this(logIndex, custody, snapshotIds, atFork, null, 0);
+        this(logIndex, custody, snapshotIds, atFork, null, 0, 0, 0, 0);
+    }
+
+    /**
+     * Returns whether the sender's log lacks an entry of {@code known}: the record is delayed, or the sender has lost data. A log
+     * that resumed before that entry lacks it however long it has grown since.
+     */
+    public boolean isBehind(Progress known) {
+        return logIndex < known.logIndex() || (resumedTerm != known.resumedTerm() && resumedIndex < known.logIndex());
     }
 
     /** Returns the snapshot on which the sender would stage a delta. */
@@ -39,7 +56,7 @@ public record PeerRecord(
         return known == null
                 || (logIndex >= known.logIndex
                         && !known.equals(new PeerRecord(
-                                known.logIndex, custody, snapshotIds, atFork, branchSnapshotId, epochFloor)));
+                                known.logIndex, custody, snapshotIds, atFork, branchSnapshotId, epochFloor, resumedTerm, resumedIndex, checkedPeerTerm)));
     }
 
     /** Returns the newest snapshot that both regions retain, or null if there is none. */

@@ -148,6 +148,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
         this.changes = new GroupChanges(context, mirror, servers, cloneSource, backups, clientCheck);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
+        context.logRecoveryTerm();
         markBusy();
     }
 
@@ -194,7 +195,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             }
         };
         Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(header.groupId(), header.callId()));
-        if (runningCalls.exceedsLimit(call.request())) {
+        if (runningCalls.exceedsLimit(call.request()) || (isWriterRequest(call.request()) && mirror.awaitsRollbackCheck())) {
             retryLater.run();
             return;
         }
@@ -213,6 +214,12 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         if (!runningCalls.isEmpty()) {
             markBusy();
         }
+    }
+
+    private static boolean isWriterRequest(GroupRequest<?> request) {
+        return request instanceof GroupRequest.Write
+                || request instanceof GroupRequest.OpenWriter
+                || (request instanceof GroupRequest.Attach attach && attach.backupId() == null);
     }
 
     private static Call removeWriteData(Call call) {
@@ -397,7 +404,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         stallDetector.sampleProgress(nowMillis);
         // A restore in place checks the peer and the clients after its servers have stopped, which must not restart
         // meanwhile.
-        if (!isRestoreImminent()) {
+        if (!isRestoreImminent() && !mirror.awaitsRollbackCheck()) {
             servers.advance(nowMillis, mirror.isPeerReachable());
         }
         failoverSource.advance();
@@ -427,7 +434,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     /** Returns whether no request or delta is under way or due. */
     private boolean isQuiescent() {
         return runningCalls.isEmpty()
-                && switch (mirror.computeProtection()) {
+ && !mirror.awaitsRollbackCheck()               && switch (mirror.computeProtection()) {
                     case PROTECTED -> mirror.measureAgeMillis() == 0 && mirror.isPeerReachable();
                     case PEER_UNREACHABLE -> !mirror.isLinkUp();
                     case UNKNOWN -> mirror.isPeerReachable();

@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.MirrorMessage.CustodyAnswer;
 import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.runtime.EventLoop;
@@ -62,7 +63,7 @@ public final class PeerChannel {
     private final Network link;
     private final RoundTripCheck paths;
     private final Supplier<PeerReport> localReport;
-    private final LongSupplier peerLogIndex;
+    private final Supplier<PeerRecord.Progress> peerProgress;
     private final Map<Long, FreshQuery> freshQueries = new LinkedHashMap<>();
 
     /** The node that answered last. */
@@ -86,8 +87,8 @@ public final class PeerChannel {
     /** The routine query that awaits its answer, or 0. */
     private long pendingQueryId;
 
-    /** The peer's log was known to have reached this index before the pending query was first sent. */
-    private long pendingPeerLogIndex;
+    /** The peer's log was known to have reached this point before the pending query was first sent. */
+    private PeerRecord.Progress pendingPeerProgress = new PeerRecord.Progress(0, 0);
 
     private long pendingQueryMillis;
     private long pendingSinceMillis;
@@ -101,14 +102,14 @@ public final class PeerChannel {
             Network link,
             RoundTripCheck paths,
             Supplier<PeerReport> localReport,
-            LongSupplier peerLogIndex) {
+            Supplier<PeerRecord.Progress> peerProgress) {
         this.groupId = groupId;
         this.groupName = groupName;
         this.loop = loop;
         this.link = link;
         this.paths = paths;
         this.localReport = localReport;
-        this.peerLogIndex = peerLogIndex;
+        this.peerProgress = peerProgress;
     }
 
     /** Returns the peer's primary, or null while it is unknown or does not answer. */
@@ -128,7 +129,7 @@ public final class PeerChannel {
         }
         pendingQueryId = generateQueryId();
         pendingQueryMillis = loop.getMonotonicMillis();
-        pendingPeerLogIndex = peerLogIndex.getAsLong();
+        pendingPeerProgress = peerProgress.get();
         pendingHistory = new SendHistory();
         sendDueQueries();
     }
@@ -277,7 +278,7 @@ public final class PeerChannel {
 
     /** The peer answers under its lease, so an answer can be older than what preceded its query only by data loss. */
     public boolean provesRollback(CustodyAnswer answer) {
-        return answersPendingQuery(answer) && answer.report().record().logIndex() < pendingPeerLogIndex;
+        return answersPendingQuery(answer) && answer.report().record().isBehind(pendingPeerProgress);
     }
 
     /** Returns the time since the routine query was first sent, if {@code answer} belongs to it. */

@@ -124,6 +124,8 @@ class RestoredRegionTest {
         pair.scheduler.runFor(Duration.ofSeconds(10));
 
         pair.restartRegion(pair.north, SimulatedNode::rollBackDisk);
+        pair.awaitStatus(pair.north, status -> status.clientEntries().stale() != null);
+        pair.north.clearAttachments(PairFixture.GROUP_NAME);
         pair.link.setDropFilter(_ -> false);
         pair.writeBytes(pair.north, BLOCK_BYTES);
 

@@ -1,5 +1,8 @@
 package dev.custody.simulator;
 
+import dev.custody.simulation.CatalogStore;
+import java.util.Set;
+import dev.custody.model.Placement;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,7 +86,7 @@ final class StaleClientsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an active region cannot detect its own rollback", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "neither region has a trace of the lost entries", withExceptions = AssertionError.class)
     void activeRegionRestoredFromOldMediaRefusesItsFormerClient() {
         pair.scheduler.runFor(Duration.ofSeconds(1));
         north.region().listNodes().forEach(SimulatedNode::saveDisk);
@@ -92,6 +95,77 @@ final class StaleClientsTest {
         pair.restartRegion(north, SimulatedNode::rollBackDisk);
 
         assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "@1", "@1/7"})
+    void activeRegionRefusesItsFormerClientIfThePeerHasSeenLaterEntries(String suffix) {
+        saveMediaAndMirrorWrite(EXPORT_NAME + suffix);
+
+        pair.restartRegion(north, SimulatedNode::rollBackDisk);
+
+        ModelDisk reconnected = attachDisk(EXPORT_NAME + suffix);
+        assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+        north.clearAttachments(GROUP_NAME);
+        assertThat(reconnected.tryWrite()).isNull();
+    }
+
+    @Test
+    void firstWriteAfterARestartWaitsForThePeersCheck() {
+        saveMediaAndMirrorWrite(EXPORT_NAME);
+        north.region().listNodes().forEach(SimulatedNode::crash);
+        north.region().listNodes().forEach(SimulatedNode::rollBackDisk);
+        pair.cutLink();
+        north.region().listNodes().forEach(SimulatedNode::start);
+        pair.scheduler.schedule(Duration.ofSeconds(2), pair.link::healPartitions);
+
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void rollbackDuringACutIsDetectedAfterTheLogHasGrownBack() {
+        saveMediaAndMirrorWrite(EXPORT_NAME);
+        pair.cutLink();
+        pair.restartRegion(north, SimulatedNode::rollBackDisk);
+        ModelDisk other = attachDisk(GROUP_NAME + "/log@1");
+        for (int writeIndex = 0; writeIndex < 100; writeIndex++) {
+            assertThat(other.tryWrite()).isNull();
+        }
+
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(other.tryWrite()).isEqualTo(DiskError.WRITER_FENCED);
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void regionRecoveryDoesNotForgetAnUnclearedRecoveryWithDataLoss() {
+        pair.cutLink();
+        CatalogStore catalog = north.region().getCatalog();
+        List<Placement> earlierPlacements = catalog.listPlacements();
+        List<SimulatedNode> nodes = north.region().listNodes();
+        nodes.forEach(SimulatedNode::crash);
+        nodes.subList(0, 2).forEach(SimulatedNode::wipeDisk);
+        nodes.forEach(SimulatedNode::start);
+        var recovery = nodes.get(2).recoverGroup(catalog.listPlacements().getFirst(), Set.of(nodes.get(0).getName(), nodes.get(1).getName()));
+        north.awaitFullReplication();
+        assertThat(recovery).isCompletedWithValue(true);
+        assertThat(attachDisk(EXPORT_NAME + "@1").tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+
+        nodes.forEach(SimulatedNode::crash);
+        catalog.recoverRegion(earlierPlacements);
+        nodes.forEach(SimulatedNode::start);
+
+        assertThat(attachDisk(EXPORT_NAME + "@1").tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    private void saveMediaAndMirrorWrite(String exportName) {
+        ModelDisk client = attachDisk(exportName);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        north.region().listNodes().forEach(SimulatedNode::saveDisk);
+        client.writeDenseRange(0, 1);
+        pair.awaitMirrored();
     }
 
     @Test

@@ -103,7 +103,7 @@ public final class GroupMirror {
                 link,
                 paths::confirmRoundTrip,
                 localReport::buildReport,
-                this::getPeerLogIndex);
+                this::getPeerProgress);
         this.sender = new DeltaSender(context, channel, this::measureAgeMillis, transfers, budget);
         this.responder = new QueryResponder(context, link, sender, localReport);
         this.receiver = new DeltaReceiver(context, channel, transfers, scans);
@@ -316,6 +316,20 @@ public final class GroupMirror {
                 || linkHandover.isHandoverExpected();
     }
 
+    /**
+     * Returns whether the group has resumed from its disks, and the peer may be about to tell whether those are old media.
+     * A region that is cut off cannot wait for that.
+     */
+    public boolean awaitsRollbackCheck() {
+        PeerRecord peer = context.getCommitted().getCustody().peer();
+        long resumedTerm = context.getResumption().resumedTerm();
+        if (isDrill || resumedTerm == 0 || (peer != null && peer.checkedPeerTerm() == resumedTerm)) {
+            return false;
+        }
+        Duration timeout = channel.mayReachPeerQuorum() ? FAILOVER_TIMEOUT : PEER_CHECK_TIMEOUT;
+        return context.getLoop().getMonotonicMillis() - startMillis < timeout.toMillis() && mayLinkBeUp();
+    }
+
     /** Runs {@code task} once the peer is reachable, or has failed to answer a query. */
     public void runAfterContactAttempt(Runnable task) {
         if (isPeerReachable()) {
@@ -478,11 +492,12 @@ public final class GroupMirror {
     }
 
     /** Returns the highest position in the peer's log that a report has shown. */
-    private long getPeerLogIndex() {
+    private PeerRecord.Progress getPeerProgress() {
         PeerRecord logged = context.getProposed().getCustody().peer();
-        return Math.max(
-                logged == null ? 0 : logged.logIndex(),
-                peerReport == null ? 0 : peerReport.record().logIndex());
+        return logged == null
+                ? new PeerRecord.Progress(0, 0)
+                : new PeerRecord.Progress(logged.resumedTerm(), Math.max(logged.logIndex(),
+                peerReport == null ? 0 : peerReport.record().logIndex()));
     }
 
     private void observeQuery(String peerNode, PeerReport report) {
@@ -518,7 +533,7 @@ public final class GroupMirror {
 
     /** An older report is a delayed one, unless the peer was restored from old media or replaced. */
     private boolean isDelayed(PeerReport report) {
-        return report.record().logIndex() < getPeerLogIndex();
+        return report.record().isBehind(getPeerProgress());
     }
 
     private void observeReport(PeerReport report, boolean isRolledBack) {

@@ -86,7 +86,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
         Retained mirrored =
                 Objects.requireNonNullElse(branchBase, state.getChain().getOldest());
         return new PeerReport(
-                state.toPeerRecord(),
+                context.buildPeerRecord(),
                 mirror.computeProtection(),
                 staging == null ? null : staging.delta().targetId(),
                 staging == null ? 0 : staging.endAddress(),

@@ -1,5 +1,8 @@
 package dev.custody.group.primary;
 
+import dev.custody.custody.PeerRecord;
+import dev.custody.model.LogPosition;
+import dev.custody.model.RecoveryState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * still being replicated. Anything that leaves the group uses the <em>committed</em> state, or waits for the commit.
  */
 public final class PrimaryContext {
+    private static final RecoveryState.Gap NO_RESUMPTION = new RecoveryState.Gap(new LogPosition(0, 0), 0, false);
+
     private final Placement placement;
     private final ReplicatedLog log;
     private final GroupState committed;
@@ -100,8 +105,28 @@ public final class PrimaryContext {
         return placement.failoverTerm() <= term && term <= log.getTerm();
     }
 
+    /** Returns the term of the latest recovery with data loss, or start from old media; 0 without one. */
     public long getRecoveryTerm() {
-        return placement.recoveryTerm();
+        return Math.max(placement.recoveryTerm(), proposed.getUnguardedWriters().getLoggedRecoveryTerm());
+    }
+
+    /** Call it at the start of the term. */
+    public void logRecoveryTerm() {
+        if (placement.recoveryTerm() > proposed.getUnguardedWriters().getLoggedRecoveryTerm()) {
+            propose(new GroupCommand.RecordLossyRecovery(placement.recoveryTerm()));
+        }
+    }
+
+    /** Returns the latest log comparison, other than that of a new group. */
+    public RecoveryState.Gap getResumption() {
+        List<RecoveryState.Gap> gaps = placement.recovery().gaps();
+        return gaps.isEmpty() || gaps.getLast().lastPosition().index() == 0 ? NO_RESUMPTION : gaps.getLast();
+    }
+
+    /** Describes the committed state. */
+    public PeerRecord buildPeerRecord() {
+        RecoveryState.Gap resumption = getResumption();
+        return committed.toPeerRecord(resumption.resumedTerm(), resumption.lastPosition().index());
     }
 
     public ReplicatedLog getLog() {
@@ -171,10 +196,20 @@ public final class PrimaryContext {
         }
         if (command instanceof GroupCommand.ObservePeer observation
                 && proposed.getCustody().isRollbackReportedBy(observation.peer())) {
-            propose(new GroupCommand.RecordLostWriters());
+            recordRollback();
         }
         log.append(CommandCodec.encodeCommand(command), blocks);
         recordProposal(command, blocks);
+    }
+
+    /** A region that holds custody keeps its epoch, so only a new recovery term fences the servers that ran before. */
+    private void recordRollback() {
+        propose(new GroupCommand.RecordLostWriters());
+        RecoveryState.Gap resumption = getResumption();
+        boolean isLossAccepted = getRecoveryTerm() > resumption.lastPosition().term();
+        if (!proposed.getCustody().current().isStandby() && !isLossAccepted) {
+            propose(new GroupCommand.RecordLossyRecovery(log.getTerm()));
+        }
     }
 
     public void proposeBulk(GroupCommand command, BlockBatch blocks, @Nullable PayloadSharing sharing) {

@@ -68,10 +68,12 @@ public sealed interface GroupCommand {
     /** A change of {@link UnguardedWriters}. */
     sealed interface UnguardedWriterCommand extends GroupCommand {}
 
+    /** {@code areEarlierWritersStale} is {@link GroupState#mayHaveUnmarkedWriters}, and null in the entries of 0.3.0. */
     @Stored("AddUnguardedWriter")
     record AddUnguardedWriter(
             @Stored("connectionId") long connectionId,
-            @Stored("description") String description) implements UnguardedWriterCommand {}
+            @Stored("description") String description,
+ @Stored("areEarlierWritersStale") @Nullable Boolean areEarlierWritersStale) implements UnguardedWriterCommand {}
 
     @Stored("RemoveUnguardedWriter")
     record RemoveUnguardedWriter(@Stored("connectionId") long connectionId) implements UnguardedWriterCommand {}
@@ -84,12 +86,16 @@ public sealed interface GroupCommand {
     @Stored("RecordLostWriters")
     record RecordLostWriters() implements UnguardedWriterCommand {}
 
+    /** The disks may have lost acknowledged writes before {@code term}. A region recovery can make the placement forget that. */
+    @Stored("RecordLossyRecovery")
+    record RecordLossyRecovery(@Stored("term") long term) implements UnguardedWriterCommand {}
+
     /**
      * An operator has confirmed that the clients have stopped, except those of {@code keptConnectionIds}, which are not stale.
      *
      * @param request null if that was the {@code --force} of another command
      * @param keptConnectionIds null in the entries of 0.3.0
-     * @param recoveryTerm the placement's
+     * @param recoveryTerm that of the latest recovery with data loss
      */
     @Stored("ClearUnguardedWriters")
     record ClearUnguardedWriters(

@@ -44,6 +44,9 @@ public final class GroupState {
     private static final int MAX_CREATION_COUNT = 100;
     private static final int FORMAT_VERSION = 4;
 
+    /** Each region issues one of the epochs up to this one, and needs a second one to replace its content. */
+    private static final long MAX_FIRST_EPOCH = 2;
+
     @Stored("formatVersion")
     private int formatVersion = FORMAT_VERSION;
 
@@ -276,7 +279,7 @@ public final class GroupState {
     public ClientEntries describeClientEntries(long recoveryTerm) {
         List<String> stale = unguardedWriters.listStaleWriters(recoveryTerm);
         List<String> current = unguardedWriters.listCurrentWriters(writers.keySet(), chain.getLayout());
-        return retainsServedContent()
+        return mayHaveCurrentWriters()
                 ? ClientEntries.abbreviateLists(stale, current)
                 : ClientEntries.abbreviateLists(
                         Stream.concat(stale.stream(), current.stream()).toList(), List.of());
@@ -284,7 +287,7 @@ public final class GroupState {
 
     /** Lists the connections to {@code GROUP/DISK} that have attached to the disks' present content. */
     public List<Long> listCurrentConnectionIds() {
-        return retainsServedContent() ? unguardedWriters.listCurrentConnectionIds() : List.of();
+        return mayHaveCurrentWriters() ? unguardedWriters.listCurrentConnectionIds() : List.of();
     }
 
     /** Returns whether the region serves other content after {@code command} than it last served. */
@@ -293,6 +296,15 @@ public final class GroupState {
                 || command instanceof GroupCommand.CreateClone
                 || command instanceof GroupCommand.RestoreInPlace
                 || (command instanceof GroupCommand.TakeOver && !retainsServedContent());
+    }
+
+    /** Returns whether a release before 0.4.0, which marked no client as stale, may have replaced the content under a listed one. */
+    public boolean mayHaveUnmarkedWriters() {
+        return !unguardedWriters.isStalenessTracked() && custody.current().epoch() > MAX_FIRST_EPOCH;
+    }
+
+    private boolean mayHaveCurrentWriters() {
+        return retainsServedContent() && !mayHaveUnmarkedWriters();
     }
 
     private boolean retainsServedContent() {
@@ -354,19 +366,20 @@ public final class GroupState {
                 .toList();
     }
 
-    public PeerRecord toPeerRecord() {
+    public PeerRecord toPeerRecord(long resumedTerm, long resumedIndex) {
         Demotion demotion = custody.demotion();
-        if (demotion != null && demotion.reseed()) {
-            return new PeerRecord(
-                    logIndex, custody.current(), List.of(Snapshot.INITIAL.id()), true, null, custody.epochFloor());
-        }
+        boolean isReseeding = demotion != null && demotion.reseed();
+        PeerRecord peer = custody.peer();
         return new PeerRecord(
                 logIndex,
                 custody.current(),
-                chain.listSnapshotIds(),
-                custody.atFork(),
-                branch.findNewestId(),
-                custody.epochFloor());
+                isReseeding ? List.of(Snapshot.INITIAL.id()) : chain.listSnapshotIds(),
+                isReseeding || custody.atFork(),
+                isReseeding ? null : branch.findNewestId(),
+                custody.epochFloor(),
+                resumedTerm,
+                resumedIndex,
+                peer == null ? 0 : peer.resumedTerm());
     }
 
     /** See {@link SharedHistory#findLikelyFork}. */

@@ -53,9 +53,24 @@ public final class UnguardedWriters {
     @Stored("staleUnknownWriters")
     private final Set<String> staleUnknownWriters = new TreeSet<>();
 
-    /** The placement's recovery term when an operator last cleared the entries. */
+    /** False until this release has added or marked an entry. */
+    @Stored("isStalenessTracked")
+    private boolean isStalenessTracked;
+
+    @Stored("loggedRecoveryTerm")
+    private long loggedRecoveryTerm;
+
+    /** The recovery term when an operator last cleared the entries. */
     @Stored("clearedRecoveryTerm")
     private long clearedRecoveryTerm;
+
+    public long getLoggedRecoveryTerm() {
+        return loggedRecoveryTerm;
+    }
+
+    boolean isStalenessTracked() {
+        return isStalenessTracked;
+    }
 
     public String getDescription(long connectionId) {
         return requireNonNull(descriptions.get(connectionId));
@@ -147,17 +162,20 @@ public final class UnguardedWriters {
             Set<Integer> writtenDiskNumbers,
             @Nullable Layout layout) {
         switch (command) {
-            case GroupCommand.AddUnguardedWriter(long connectionId, String description) ->
-                addWriter(connectionId, description);
+            case GroupCommand.AddUnguardedWriter addition -> {
+                if (Boolean.TRUE.equals(addition.areEarlierWritersStale())) {
+                    markWritersStale(writtenDiskNumbers, layout);
+                }
+                isStalenessTracked |= addition.areEarlierWritersStale() != null;
+                addWriter(addition.connectionId(), addition.description());
+            }
+            case GroupCommand.RecordLossyRecovery(long term) -> loggedRecoveryTerm = term;
             case GroupCommand.RemoveUnguardedWriter(long connectionId) -> {
                 descriptions.remove(connectionId);
                 staleConnectionIds.remove(connectionId);
             }
             case GroupCommand.RecordLostWriters _ -> hasLostWriters = true;
-            case GroupCommand.MarkWritersStale _ -> {
-                staleConnectionIds.addAll(descriptions.keySet());
-                staleUnknownWriters.addAll(listUnknownWriters(writtenDiskNumbers, layout));
-            }
+            case GroupCommand.MarkWritersStale _ -> markWritersStale(writtenDiskNumbers, layout);
             case GroupCommand.ClearUnguardedWriters clear -> {
                 if (clear.request() != null) {
                     requests.putEntry(clear.request());
@@ -173,6 +191,12 @@ public final class UnguardedWriters {
                 isCleared = true;
             }
         }
+    }
+
+    private void markWritersStale(Set<Integer> writtenDiskNumbers, @Nullable Layout layout) {
+        staleConnectionIds.addAll(descriptions.keySet());
+        staleUnknownWriters.addAll(listUnknownWriters(writtenDiskNumbers, layout));
+        isStalenessTracked = true;
     }
 
     private void addWriter(long connectionId, String description) {

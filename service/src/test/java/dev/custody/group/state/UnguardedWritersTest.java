@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.custody.group.rpc.Attachment;
 
 final class UnguardedWritersTest {
     private static final int EXTERNAL_DISK_NUMBER = 0;
@@ -52,7 +52,7 @@ final class UnguardedWritersTest {
 
     @Test
     void namesNoClientAfterAThousandConcurrentOnesHaveClosed() {
-        LongStream.range(0, 1000).forEach(id -> applyCommand(new GroupCommand.AddUnguardedWriter(id, "client")));
+        LongStream.range(0, 1000).forEach(id -> applyCommand(new GroupCommand.AddUnguardedWriter(id, "client", false)));
         assertThat(state.describeClientEntries(0).describeAllClients()).endsWith("and 995 more");
 
         LongStream.range(0, 1000).forEach(id -> applyCommand(new GroupCommand.RemoveUnguardedWriter(id)));
@@ -61,14 +61,30 @@ final class UnguardedWritersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "release 0.3.0 logged no MarkWritersStale", withExceptions = AssertionError.class)
     void treatsAClientAsStaleIfAnEarlierReleaseReplacedItsContent() {
-        applyCommand(new GroupCommand.AddUnguardedWriter(1, "client"));
+        applyCommand(new GroupCommand.AddUnguardedWriter(1, "client", null));
 
         applyCommand(new GroupCommand.Create(state.getChain().getLayout().spec(), 3, new UUID(0, 3), 0, true, null));
 
         assertThat(GroupState.decode(state.encode()).describeClientEntries(0).stale())
                 .isEqualTo("client");
+        assertThat(isReconnectedClientRefused()).isTrue();
+
+        applyCommand(new GroupCommand.ClearUnguardedWriters(null, state.listCurrentConnectionIds(), 0));
+
+        assertThat(isReconnectedClientRefused()).isFalse();
+    }
+
+    @Test
+    void acceptsAClientOfAnEarlierReleaseInTheRegionsFirstEpoch() {
+        applyCommand(new GroupCommand.AddUnguardedWriter(1, "client", null));
+
+        assertThat(isReconnectedClientRefused()).isFalse();
+    }
+
+    private boolean isReconnectedClientRefused() {
+        applyCommand(new GroupCommand.AddUnguardedWriter(2, "reconnected", state.mayHaveUnmarkedWriters()));
+        return state.getUnguardedWriters().refusesWrites(new Attachment(EXTERNAL_DISK_NUMBER, 4096, 1, null));
     }
 
     private void applyCommand(GroupCommand command) {
