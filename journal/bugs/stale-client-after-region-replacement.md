@@ -13,6 +13,6 @@
 | Log an entry for unknown clients when the peer's `epochFloor` rises | Chosen. The peer raises it exactly when it finds that this region has lost entries |
 
 The cost is one `attachment clear` after a replacement. Groups whose servers are all managed need none.
-An active region that starts from old media serves its disks before it hears from its peer, so no entry can protect those.
+An active region [needs more](stale-client-after-old-media.md).
 
 `StaleClientsTest` has a case for each kind of loss.

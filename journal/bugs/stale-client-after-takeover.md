@@ -54,8 +54,11 @@ A model-run review found these on a local cluster, besides the [lost entries of 
 - **An instance number outlived a managed server.** Once the `driver` was removed, names without a number still got `ESHUTDOWN`. One map had held both the
   owner and the highest number; there are now two.
 
-If 0.3.0 replaced the content under a client, its entry is not stale after the upgrade. It cannot be told from those of the clients that the upgrade disconnects,
-and marking them all would refuse every `GROUP/DISK` write at each upgrade.
+## Entries of 0.3.0
+
+If 0.3.0 replaced the content under a client, its entry cannot be told from those of the clients that the upgrade disconnects. The first version therefore marked none,
+which let that client write. Now all count as stale, unless the group is at epoch 1 or 2: a region needs a second epoch of its own to replace content that it has served.
+The first attach under 0.4.0 logs that decision, so replicas agree whichever entries their checkpoints include. The cost is one `attachment clear`.
 
 ## Tests
 
