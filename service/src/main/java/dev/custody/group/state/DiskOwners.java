@@ -123,6 +123,11 @@ public final class DiskOwners {
         }
     }
 
+    /** A new recovery term changes the result of {@link #mapOwnersByName}. */
+    void recordRecovery(long index) {
+        logIndex = index;
+    }
+
     void claimDisk(GroupCommand.ClaimDisk claim) {
         instanceNumbers.put(claim.diskNumber(), claim.instanceNumber());
         highestInstanceNumbers.put(claim.diskNumber(), claim.instanceNumber());

@@ -460,8 +460,12 @@ public final class GroupState {
                     unguardedWriters.recordTrackedSession(diskNumber);
                 }
             }
-            case GroupCommand.UnguardedWriterCommand writerCommand ->
+            case GroupCommand.UnguardedWriterCommand writerCommand -> {
                 unguardedWriters.apply(writerCommand, requests, writers.keySet(), chain.getLayout());
+                if (writerCommand instanceof GroupCommand.RecordLossyRecovery) {
+                    owners.recordRecovery(index);
+                }
+            }
             case GroupCommand.ClaimDisk claim -> owners.claimDisk(claim);
             case GroupCommand.AssignDisks assignment -> {
                 owners.apply(index, assignment);
