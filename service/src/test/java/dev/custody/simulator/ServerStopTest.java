@@ -488,6 +488,22 @@ class ServerStopTest {
         assertThat(host.listLiveAppenders()).doesNotContain(former);
     }
 
+    @Test
+    void replacesAnInstanceOnceThePeerReportsAStartFromOldMedia() {
+        startServer();
+        RecordAppender former = host.listAllAppenders().getFirst();
+        north.region().listNodes().forEach(SimulatedNode::saveDisk);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        pair.cutLink();
+        pair.restartRegion(north, SimulatedNode::rollBackDisk);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(host.listLiveAppenders()).isNotEmpty().doesNotContain(former);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void namesAKilledServerAlthoughNodesRestartBeforeTheStopEnds(boolean restartsPrimary) {
