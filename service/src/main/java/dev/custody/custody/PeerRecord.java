@@ -31,7 +31,6 @@ public record PeerRecord(
     /** How far the peer's log is known to have reached. */
     public record Progress(long resumedTerm, long logIndex) {}
 
-
     public PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
         this(logIndex, custody, snapshotIds, atFork, null, 0, 0, 0, 0);
     }
@@ -56,7 +55,15 @@ public record PeerRecord(
         return known == null
                 || (logIndex >= known.logIndex
                         && !known.equals(new PeerRecord(
-                                known.logIndex, custody, snapshotIds, atFork, branchSnapshotId, epochFloor, resumedTerm, resumedIndex, checkedPeerTerm)));
+                                known.logIndex,
+                                custody,
+                                snapshotIds,
+                                atFork,
+                                branchSnapshotId,
+                                epochFloor,
+                                resumedTerm,
+                                resumedIndex,
+                                checkedPeerTerm)));
     }
 
     /** Returns the newest snapshot that both regions retain, or null if there is none. */

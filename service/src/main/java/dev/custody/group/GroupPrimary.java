@@ -195,7 +195,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             }
         };
         Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(header.groupId(), header.callId()));
-        if (runningCalls.exceedsLimit(call.request()) || (isWriterRequest(call.request()) && mirror.awaitsRollbackCheck())) {
+        if (runningCalls.exceedsLimit(call.request())
+                || (isWriterRequest(call.request()) && mirror.awaitsRollbackCheck())) {
             retryLater.run();
             return;
         }
@@ -434,7 +435,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     /** Returns whether no request or delta is under way or due. */
     private boolean isQuiescent() {
         return runningCalls.isEmpty()
- && !mirror.awaitsRollbackCheck()               && switch (mirror.computeProtection()) {
+                && !mirror.awaitsRollbackCheck()
+                && switch (mirror.computeProtection()) {
                     case PROTECTED -> mirror.measureAgeMillis() == 0 && mirror.isPeerReachable();
                     case PEER_UNREACHABLE -> !mirror.isLinkUp();
                     case UNKNOWN -> mirror.isPeerReachable();

@@ -1,8 +1,5 @@
 package dev.custody.simulator;
 
-import dev.custody.simulation.CatalogStore;
-import java.util.Set;
-import dev.custody.model.Placement;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,10 +12,13 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.Placement;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
+import dev.custody.simulation.CatalogStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -148,7 +148,10 @@ final class StaleClientsTest {
         nodes.forEach(SimulatedNode::crash);
         nodes.subList(0, 2).forEach(SimulatedNode::wipeDisk);
         nodes.forEach(SimulatedNode::start);
-        var recovery = nodes.get(2).recoverGroup(catalog.listPlacements().getFirst(), Set.of(nodes.get(0).getName(), nodes.get(1).getName()));
+        var recovery = nodes.get(2)
+                .recoverGroup(
+                        catalog.listPlacements().getFirst(),
+                        Set.of(nodes.get(0).getName(), nodes.get(1).getName()));
         north.awaitFullReplication();
         assertThat(recovery).isCompletedWithValue(true);
         assertThat(attachDisk(EXPORT_NAME + "@1").tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);

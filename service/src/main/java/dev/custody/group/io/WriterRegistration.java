@@ -44,7 +44,10 @@ public record WriterRegistration(PrimaryContext context, DiskReader reader) {
 
     private void registerWriter(UnguardedWriter writer) {
         if (!context.getProposed().getUnguardedWriters().containsWriter(writer.connectionId())) {
-            context.propose(new GroupCommand.AddUnguardedWriter(writer.connectionId(), writer.description(), context.getProposed().mayHaveUnmarkedWriters()));
+            context.propose(new GroupCommand.AddUnguardedWriter(
+                    writer.connectionId(),
+                    writer.description(),
+                    context.getProposed().mayHaveUnmarkedWriters()));
         }
     }
 

@@ -496,8 +496,11 @@ public final class GroupMirror {
         PeerRecord logged = context.getProposed().getCustody().peer();
         return logged == null
                 ? new PeerRecord.Progress(0, 0)
-                : new PeerRecord.Progress(logged.resumedTerm(), Math.max(logged.logIndex(),
-                peerReport == null ? 0 : peerReport.record().logIndex()));
+                : new PeerRecord.Progress(
+                        logged.resumedTerm(),
+                        Math.max(
+                                logged.logIndex(),
+                                peerReport == null ? 0 : peerReport.record().logIndex()));
     }
 
     private void observeQuery(String peerNode, PeerReport report) {

@@ -1,12 +1,10 @@
 package dev.custody.group.primary;
 
-import dev.custody.custody.PeerRecord;
-import dev.custody.model.LogPosition;
-import dev.custody.model.RecoveryState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.CustodyRules;
+import dev.custody.custody.PeerRecord;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.state.CommandCodec;
 import dev.custody.group.state.GroupCommand;
@@ -14,8 +12,10 @@ import dev.custody.group.state.GroupState;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.ClientEntries;
+import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RecoveryState;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.replication.ReplicatedLog;
@@ -126,7 +126,8 @@ public final class PrimaryContext {
     /** Describes the committed state. */
     public PeerRecord buildPeerRecord() {
         RecoveryState.Gap resumption = getResumption();
-        return committed.toPeerRecord(resumption.resumedTerm(), resumption.lastPosition().index());
+        return committed.toPeerRecord(
+                resumption.resumedTerm(), resumption.lastPosition().index());
     }
 
     public ReplicatedLog getLog() {

@@ -73,7 +73,8 @@ public sealed interface GroupCommand {
     record AddUnguardedWriter(
             @Stored("connectionId") long connectionId,
             @Stored("description") String description,
- @Stored("areEarlierWritersStale") @Nullable Boolean areEarlierWritersStale) implements UnguardedWriterCommand {}
+            @Stored("areEarlierWritersStale") @Nullable Boolean areEarlierWritersStale)
+            implements UnguardedWriterCommand {}
 
     @Stored("RemoveUnguardedWriter")
     record RemoveUnguardedWriter(@Stored("connectionId") long connectionId) implements UnguardedWriterCommand {}

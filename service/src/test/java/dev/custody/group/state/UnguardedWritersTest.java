@@ -2,6 +2,7 @@ package dev.custody.group.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.Attachment;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import dev.custody.group.rpc.Attachment;
 
 final class UnguardedWritersTest {
     private static final int EXTERNAL_DISK_NUMBER = 0;
