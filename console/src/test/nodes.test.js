@@ -13,7 +13,7 @@ testPage('lists the groups that lack a copy until their node has caught up', 'ov
   await saveScreenshots(page, 'overview-missing-replicas');
   assert.deepEqual(
     (await cluster.runCommand('status')).regions.north.missing_replicas,
-    ['billing', 'orders'].map((group) => ({ group, in_sync_count: 2, out_of_sync_nodes: ['north-3'] })),
+    ['billing', 'orders'].map((group) => ({ group, in_sync_count: 2, out_of_sync_nodes: ['north-3'], repairs: [] })),
   );
   await page.getByRole('link', { name: 'List the missing replicas' }).click();
   const row = findRow(page, 'orders').filter({ hasText: 'north-3' });

@@ -6,7 +6,7 @@ import { EnsembleNotice } from '../components/health.js';
 import { MaintenanceDialog } from '../components/maintenance-dialog.js';
 import { Page } from '../components/page.js';
 import { renderTable } from '../components/table.js';
-import { formatBytes, formatNumber, formatShortTime, NO_VALUE } from '../model/format.js';
+import { formatBytes, formatNumber, formatRepair, formatShortTime, NO_VALUE } from '../model/format.js';
 
 /** @typedef {Schema<'NodeList.NodeView'> & {region: string, isStale: boolean}} NodeRow */
 
@@ -109,6 +109,7 @@ function MissingReplicaTable({ polls }) {
           { title: 'Region', getValue: (row) => row.region },
           { title: 'Copies in sync', layout: 'numeric', getValue: (row) => row.in_sync_count },
           { title: 'Not in sync', getValue: (row) => row.out_of_sync_nodes.join(', ') },
+          { title: 'Repair', getValue: (row) => row.repairs.map(formatRepair).join('; ') || NO_VALUE },
         ],
       }),
     ]

@@ -1,5 +1,9 @@
 package dev.custody.api;
 
+import java.time.Duration;
+import dev.custody.group.rpc.GroupRequest;
+import java.util.Collections;
+import dev.custody.api.model.MissingReplica;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.ApiError;
@@ -43,11 +47,15 @@ import org.jspecify.annotations.Nullable;
 final class RegionRoutes {
     private static final int MAX_NODE_COUNT = 1024;
 
+    /** An unavailable group delays the list of nodes by this time. */
+    private static final Duration REPAIR_QUERY_TIMEOUT = Duration.ofMillis(500);
+
     private final String nodeName;
     private final boolean encrypted;
     private final Region region;
     private final Maintenance maintenance;
     private final GroupFinder finder;
+private final GroupCalls calls;
     private final NodeMonitor monitor;
 
     RegionRoutes(
@@ -55,13 +63,14 @@ final class RegionRoutes {
             boolean encrypted,
             Region region,
             Maintenance maintenance,
-            GroupFinder finder,
+            GroupFinder finder, GroupCalls calls,
             NodeMonitor monitor) {
         this.nodeName = nodeName;
         this.encrypted = encrypted;
         this.region = region;
         this.maintenance = maintenance;
         this.finder = finder;
+this.calls = calls;
         this.monitor = monitor;
     }
 
@@ -287,7 +296,23 @@ final class RegionRoutes {
                 region.listNodes().stream()
                         .map(node -> describeNode(node, ensemble))
                         .toList(),
-                monitor.listMissingReplicas());
+                addRepairs(monitor.listMissingReplicas()));
+    }
+
+    /** Only a running node can be under repair. */
+    private List<MissingReplica> addRepairs(List<MissingReplica> entries) {
+        Set<String> liveNames = region.listNodes().stream().filter(NodeStatus::live).map(NodeStatus::name).collect(Collectors.toSet());
+        Map<String, GroupReply.Repairs> replies = calls.callGroups(
+                entries.stream()
+                        .filter(entry -> !Collections.disjoint(liveNames, entry.outOfSyncNodes()))
+                        .map(MissingReplica::group)
+                        .toList(),
+                _ -> new GroupRequest.ListRepairs(),
+                REPAIR_QUERY_TIMEOUT);
+        var noRepairs = new GroupReply.Repairs(List.of());
+        return entries.stream()
+                .map(entry -> entry.withRepairs(replies.getOrDefault(entry.group(), noRepairs).repairs()))
+                .toList();
     }
 
     private NodeList.NodeView describeNode(NodeStatus node, EnsembleHealth ensemble) {

@@ -325,6 +325,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.GetStatus _ ->
                 divergence.countDivergenceForPlan(
                         size -> sendDescription(respond, () -> describer.buildStatus(size.get())));
+            case GroupRequest.ListRepairs _ -> respond.accept(new GroupReply.Repairs(log.listRepairs()));
             case GroupRequest.GetQuickStatus _ ->
                 sendDescription(respond, () -> describer.buildStatus(divergence.estimateDivergence()));
             case GroupRequest.GetDetail detail ->

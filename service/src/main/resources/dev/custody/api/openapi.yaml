@@ -1380,6 +1380,10 @@ components:
         group: {type: string}
         in_sync_count: {type: integer}
         out_of_sync_nodes: {type: array, items: {type: string}, description: Its replicas that are down or catching up or being rebuilt}
+        repairs:
+          description: Those of its running replicas; empty if its primary did not answer
+          type: array
+          items: {$ref: '#/components/schemas/RepairProgress'}
     NodeSpace:
       description: The volume that holds a node's data directory, to within 0.5% of its size
       type: object

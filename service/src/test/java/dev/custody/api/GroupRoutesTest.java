@@ -196,7 +196,7 @@ class GroupRoutesTest {
                 .isEqualTo(
                         new GroupView("down", "north-1", List.of("north-1", "north-2"), List.of("north-1"), 1, null));
         assertThat(groups.getLast().status().splitBrainRisk()).isTrue();
-        api.monitor.missingReplicas = List.of(new MissingReplica("down", 1, List.of("north-2")));
+        api.monitor.missingReplicas = List.of(new MissingReplica("down", 1, List.of("north-2"), List.of()));
         assertThat(api.get("/v1/status", RegionStatus.class))
                 .isEqualTo(new RegionStatus(
                         "north",

@@ -1,5 +1,7 @@
 package dev.custody.api;
 
+import dev.custody.model.RepairProgress;
+import dev.custody.api.model.MissingReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
@@ -28,6 +30,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RegionRoutesTest {
     @AutoClose
     private final ApiFixture api = new ApiFixture();
+
+    @Test
+    void addsRepairsToMissingReplicas() {
+        api.createGroups("a");
+        var repair = new RepairProgress("north-1", RepairProgress.Phase.COPYING, 100, 300, 10, 30.0);
+        var entry = new MissingReplica("a", 2, List.of("north-1"), List.of());
+        api.region.getGroup("a").repairs = List.of(repair);
+        api.monitor.missingReplicas = List.of(entry);
+
+        assertThat(api.get("/v1/nodes", NodeList.class).missingReplicas())
+                .containsExactly(entry.withRepairs(List.of(repair)))
+                .isEqualTo(api.get("/v1/status", RegionStatus.class).missingReplicas());
+    }
 
     @Test
     void marksAnswersWithoutQuorumWithCacheAge() {

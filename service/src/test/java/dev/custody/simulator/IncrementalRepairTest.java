@@ -151,9 +151,11 @@ final class IncrementalRepairTest {
     }
 
     private List<RepairProgress> listRepairs() {
-        return pair.north
+        List<RepairProgress> repairs = pair.north
                 .awaitReply(GROUP_NAME, new GroupRequest.GetDetail(null))
                 .repairs();
+        assertThat(pair.north.awaitReply(GROUP_NAME, new GroupRequest.ListRepairs()).repairs()).hasSameSizeAs(repairs);
+        return repairs;
     }
 
     private void startSlowRebuild() {

@@ -133,7 +133,7 @@ final class GroupShowCommand extends ClusterCommand {
         List<RepairProgress> repairs =
                 document.repairs().values().stream().flatMap(List::stream).toList();
         if (!repairs.isEmpty()) {
-            sections.add(formatRepairs(repairs));
+            sections.add(new RepairTable().addRepairs(document.group().name(), repairs).formatRows());
         }
         if (spec != null) {
             sections.add(formatDisks(spec));
@@ -178,20 +178,6 @@ final class GroupShowCommand extends ClusterCommand {
         addRow(table, "Primary", details, detail -> detail.group().primary());
         addRow(table, "Replicas", details, detail -> formatList(detail.group().replicas()));
         addRow(table, "In sync", details, detail -> formatList(detail.group().inSyncReplicas()));
-        return table.formatRows();
-    }
-
-    private static String formatRepairs(List<RepairProgress> repairs) {
-        Table table = new Table("REPAIR OF", "PHASE", "COPIED", "REMAINING", "RATE", "TIME LEFT");
-        for (RepairProgress repair : repairs) {
-            table.addRow(
-                    repair.node(),
-                    formatEnum(repair.phase()),
-                    formatBytes(repair.copiedBytes()),
-                    formatBytes(repair.remainingBytes()),
-                    formatBytes(repair.bytesPerSecond()) + "/s",
-                    repair.remainingSeconds() == null ? null : Formats.formatDuration(repair.remainingSeconds()));
-        }
         return table.formatRows();
     }
 

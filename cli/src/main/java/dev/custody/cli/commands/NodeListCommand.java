@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.api.model.MissingReplica;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeList;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Mixin;
 final class NodeListCommand extends ClusterCommand {
     record Entry(String region, @JsonUnwrapped NodeList.NodeView node) {}
 
-    record Document(List<Entry> nodes, Map<String, EnsembleHealth> ensembles) {}
+    record Document(List<Entry> nodes, Map<String, EnsembleHealth> ensembles, Map<String, List<MissingReplica>> missingReplicas) {}
 
     @Mixin
     private RegionFilter regionFilter;
@@ -39,8 +40,10 @@ final class NodeListCommand extends ClusterCommand {
                 .toList();
         Map<String, EnsembleHealth> ensembles = new LinkedHashMap<>();
         lists.responses().forEach((regionName, list) -> ensembles.put(regionName, list.ensemble()));
+Map<String, List<MissingReplica>> missingReplicas = new LinkedHashMap<>();
+        lists.responses().forEach((regionName, list) -> missingReplicas.put(regionName, list.missingReplicas()));
         output.printResult(
-                new Document(entries, ensembles),
+                new Document(entries, ensembles, missingReplicas),
                 () -> formatRows(entries)
                         + lists.responses().values().stream()
                                 .map(list -> RegionHealthReport.formatEnsemble(list.region(), list.ensemble())

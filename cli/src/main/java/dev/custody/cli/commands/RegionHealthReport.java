@@ -67,7 +67,7 @@ final class RegionHealthReport {
                                                 .distinct()
                                                 .sorted()
                                                 .toList()))));
-        return text.toString();
+        return text + RepairTable.formatRegion(regionName, missingReplicas);
     }
 
     private static String formatSpace(RegionStatus status) {

@@ -158,6 +158,9 @@ public sealed interface GroupReply {
     @Wire(161)
     record RebuildSources(@Wire(1) List<String> sourceNodes) implements GroupReply {}
 
+    @Wire(330)
+    record Repairs(@Wire(1) List<RepairProgress> repairs) implements GroupReply {}
+
     @Wire(6)
     record Acknowledged() implements GroupReply {}
 

@@ -37,6 +37,9 @@ public sealed interface GroupRequest<R extends GroupReply> {
     @Wire(2)
     record GetQuickStatus() implements GroupRequest<GroupReply.Status> {}
 
+    @Wire(330)
+    record ListRepairs() implements GroupRequest<GroupReply.Repairs> {}
+
     /** The page of backups starts after {@code afterBackupId}, or with the oldest if that is null or unknown. */
     @Wire(3)
     record GetDetail(@Wire(1) @Nullable String afterBackupId) implements GroupRequest<GroupReply.Detail> {}

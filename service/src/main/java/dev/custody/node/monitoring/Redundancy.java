@@ -33,7 +33,7 @@ record Redundancy(NodeId localNode, Set<String> liveNodeNames) {
                 inSyncNames.size(),
                 placement.replicas().stream()
                         .filter(name -> !inSyncNames.contains(name))
-                        .toList());
+                        .toList(), List.of());
     }
 
     boolean involvesLocalNode(Placement placement) {
