@@ -87,7 +87,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new VerifyRoutes(finder, calls).listRoutes());
         routes.addAll(new JobRoutes(region, finder, calls, jobStore, settings.maxHoldDuration()).listRoutes());
         routes.addAll(new BackupRoutes(region, finder, calls).listRoutes());
-        routes.addAll(new MaintenanceRoutes(region, maintenance).listRoutes());
+        routes.addAll(new MaintenanceRoutes(region, maintenance, monitor).listRoutes());
         routes.addAll(new AuditRoutes(region, auditTrail).listRoutes());
         javalin = Javalin.create(this::configureJavalin);
     }

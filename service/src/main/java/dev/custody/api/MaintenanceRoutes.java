@@ -1,5 +1,9 @@
 package dev.custody.api;
 
+import dev.custody.control.NodeStatus;
+import dev.custody.model.NameLists;
+import dev.custody.api.model.RegionStopView;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
@@ -17,7 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 
-/** Draining, maintaining and removing nodes, and recovering groups and the region. */
+/** Draining, maintaining and removing nodes, recovering groups, and stopping and recovering the region. */
 final class MaintenanceRoutes {
 
     private static final String DRY_RUN = "dry_run";
@@ -26,10 +30,12 @@ final class MaintenanceRoutes {
 
     private final Region region;
     private final Maintenance maintenance;
+private final NodeMonitor monitor;
 
-    MaintenanceRoutes(Region region, Maintenance maintenance) {
+    MaintenanceRoutes(Region region, Maintenance maintenance, NodeMonitor monitor) {
         this.region = region;
         this.maintenance = maintenance;
+this.monitor = monitor;
     }
 
     List<Route> listRoutes() {
@@ -64,6 +70,7 @@ final class MaintenanceRoutes {
                         DRY_RUN,
                         FORCE),
                 Route.createChange("/v1/groups/recover", "recover_groups", this::recoverGroups, DRY_RUN),
+Route.createChange("/v1/region/stop", "stop_region", this::stopRegion, DRY_RUN, FORCE),
                 // A node that waits for a ZooKeeper quorum is not ready.
                 Route.createChange("/v1/region/recover", "recover_region", this::recoverRegion, DRY_RUN)
                         .allowWhileStarting());
@@ -135,6 +142,27 @@ final class MaintenanceRoutes {
                         .toList(),
                 groupNames.isEmpty()
                         && restrictToCall(call).allowGroupCreation(Set.copyOf(request.lostNodes()), dryRun));
+    }
+
+    private RegionStopView stopRegion(ApiCall call) {
+        call.checkEmptyBody();
+        boolean dryRun = call.getFlag(DRY_RUN);
+        List<String> groupNames = monitor.listMissingReplicas().stream().map(MissingReplica::group).toList();
+        if (!call.getFlag(FORCE) && !groupNames.isEmpty()) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "groups %s have fewer than three copies in sync, and may lose data if a machine does not return; wait until `custody status` shows no missing replica, or pass --force"
+                            .formatted(NameLists.abbreviateNames(groupNames)));
+        }
+        List<String> nodeNames = region.listNodes().stream().filter(NodeStatus::live).map(NodeStatus::name).toList();
+        if (!dryRun) {
+            restrictToCall(call).stopRegion();
+        }
+        return new RegionStopView(
+                dryRun,
+                nodeNames,
+                "the %d running nodes of region %s exit. Servers that still run there wait for their disks, and the other region takes over the groups that have auto_takeover"
+                        .formatted(nodeNames.size(), region.getName()));
     }
 
     private RegionRecoveryView recoverRegion(ApiCall call) {

@@ -32,6 +32,9 @@ public interface Maintenance {
     /** Suspends the repair delay of a node for {@code duration} from now. Zero ends its maintenance. */
     NodeChange setMaintenance(String nodeName, Duration duration, boolean dryRun);
 
+    /** Makes every running node exit, without a change of any in-sync set. */
+    void stopRegion();
+
     /**
      * Forgets a stopped node, whose replicas are then replaced at once. Its data directory is not touched.
      *

@@ -38,6 +38,7 @@ final class ShardCatalog implements Catalog {
     private final CuratorFramework curator;
     private final RegionCaches caches;
     private final GroupCreator groupCreator;
+private final StopOrder stopOrder;
     private final Map<UUID, Placement> placements = new LinkedHashMap<>();
     /** Of all shards. The cache's thread writes it. */
     private final Set<String> placedNames = ConcurrentHashMap.newKeySet();
@@ -52,11 +53,12 @@ final class ShardCatalog implements Catalog {
     /** Includes the proposals that wait to be sent again. */
     private int inFlightProposalCount;
 
-    ShardCatalog(EventLoop loop, CuratorFramework curator, RegionCaches caches, GroupCreator groupCreator) {
+    ShardCatalog(EventLoop loop, CuratorFramework curator, RegionCaches caches, GroupCreator groupCreator, StopOrder stopOrder) {
         this.loop = loop;
         this.curator = curator;
         this.caches = caches;
         this.groupCreator = groupCreator;
+this.stopOrder = stopOrder;
     }
 
     /** Tasks that are queued on the loop after this call see all the placements that {@code cache} holds now. */
@@ -139,7 +141,8 @@ final class ShardCatalog implements Catalog {
 
     private void sendProposal(Placement proposal) {
         ZooKeeper handle = StoreClient.findConnectedHandle(curator);
-        if (handle == null) {
+        // While the region stops, a node that exits first must stay in the in-sync sets.
+if (handle == null || stopOrder.isReceived()) {
             scheduleResend(proposal);
             return;
         }

@@ -34,6 +34,9 @@ final class Znodes {
     /** Has a {@link MaintenanceWindow} per node for which an operator has suspended the repair delay. An expired one may remain. */
     static final String MAINTENANCE = "/maintenance";
 
+    /** Has at most one child, without data. See {@link StopOrder}. */
+    static final String STOP = "/stop";
+
     /** Has an ephemeral {@link StorageReport} per running node. It has no cache; see {@link StorageReportReader}. */
     static final String REPORTS = "/reports";
 

@@ -102,6 +102,14 @@ record ZooKeeperMaintenance(
     }
 
     @Override
+    public void stopRegion() {
+        int version;
+        do {
+            version = synchronizeMembership();
+        } while (!tryChangeMembership(version, () -> List.of(StopOrder.planOrder(curator, caches))));
+    }
+
+    @Override
     public NodeChange removeNode(String nodeName, boolean force, boolean dryRun) {
         boolean isMember = ensembleAccess.ensemble().findMember(nodeName) != null;
         int replicaCount;

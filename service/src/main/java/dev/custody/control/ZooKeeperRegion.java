@@ -49,6 +49,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final StorageReporter reporter;
     private final StorageReportReader reportReader;
     private final WaitingCopies waitingCopies = new WaitingCopies();
+private final StopOrder stopOrder = new StopOrder();
     private final RecoveryFence fence;
     private final GroupCreator groupCreator;
     private final ControllerElection election;
@@ -137,6 +138,11 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
                 CANDIDACY_CHECK_INTERVAL, () -> election.setCandidacy(!isIsolated.getAsBoolean()));
     }
 
+    /** Runs {@code listener}, which must not block, at the next {@code region stop}. This node then changes no in-sync set. */
+    public void followStopOrders(Runnable listener) {
+        stopOrder.followCache(caches.stopOrders(), this::getCacheAge, listener);
+    }
+
     public Maintenance createMaintenance(EnsembleAccess ensembleAccess, CopySurveyor surveyor) {
         return new ZooKeeperMaintenance(
                 curator, caches, reportReader, groupCreator, ensembleAccess, surveyor, () -> null);
@@ -144,7 +150,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
     public Catalog createCatalog(int shardIndex, EventLoop loop) {
-        ShardCatalog catalog = new ShardCatalog(loop, curator, caches, groupCreator);
+        ShardCatalog catalog = new ShardCatalog(loop, curator, caches, groupCreator, stopOrder);
         catalog.followCache(caches.placements(), shardIndex);
         return catalog;
     }

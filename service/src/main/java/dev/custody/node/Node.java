@@ -1,5 +1,7 @@
 package dev.custody.node;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import dev.custody.api.ApiServer;
 import dev.custody.api.JobWarmUp;
 import dev.custody.config.ProductVersion;
@@ -41,6 +43,13 @@ import org.slf4j.LoggerFactory;
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int FATAL_EXIT_CODE = 1;
+
+    /** custody.service restarts the node after any other exit code. */
+    private static final int REGION_STOP_EXIT_CODE = 10;
+
+    /** ZooKeeper's members keep serving for this long, so that every node with a session receives the order. */
+    private static final Duration REGION_STOP_DELAY = Duration.ofSeconds(5);
+
     private static final Duration MAX_STALE_ADDRESS_AGE = Duration.ofDays(3650);
 
     private Node() {}
@@ -128,6 +137,7 @@ public final class Node {
         ensembleAccess.awaitQuorum(monitor::setQuorumWaitReason);
         region.connect();
         directory.bindToRegion(region.getId());
+        region.followStopOrders(() -> exitForRegionStop(monitor));
         region.join();
         dataPlane.start(region, auditTrail);
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
@@ -194,6 +204,16 @@ public final class Node {
                 configuration.listQemuDriverNames(),
                 ProductVersion.readVersion(),
                 FeatureLevels.SUPPORTED);
+    }
+
+    /** Skips the shutdown hook, whose handover would remove this node from the in-sync sets. */
+    private static void exitForRegionStop(LocalNodeMonitor monitor) {
+        LOG.info("the region is stopping; exiting after delay={}", REGION_STOP_DELAY);
+        monitor.markStopping();
+        CompletableFuture.delayedExecutor(REGION_STOP_DELAY.toMillis(), TimeUnit.MILLISECONDS).execute(() -> {
+            NodeLog.stopQueue();
+            Runtime.getRuntime().halt(REGION_STOP_EXIT_CODE);
+        });
     }
 
     /** After a defect or a failed disk, no state in memory can be trusted, so no other code may run. */

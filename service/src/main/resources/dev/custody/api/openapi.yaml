@@ -248,6 +248,18 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/NodeChangeView'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/region/stop:
+    post:
+      operationId: stopRegion
+      summary: Make every running node exit after 5 s, with all its replicas in sync
+      parameters:
+        - $ref: '#/components/parameters/DryRun'
+        - $ref: '#/components/parameters/ForceStop'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RegionStopView'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/region/recover:
     post:
       operationId: recoverRegion
@@ -580,6 +592,11 @@ components:
       in: query
       required: true
       schema: {type: integer, minimum: 1, maximum: 604800}
+    ForceStop:
+      name: force
+      in: query
+      description: Stop even if a group has fewer than three copies in sync
+      schema: {type: boolean, default: false}
     ForceRemoval:
       name: force
       in: query
@@ -1325,6 +1342,12 @@ components:
         confirmed_risk:
           description: The message of a dry run. With this key, the recovery is refused if the present message differs
           type: [string, 'null']
+    RegionStopView:
+      type: object
+      properties:
+        dry_run: {type: boolean}
+        nodes: {type: array, items: {type: string}, description: Those that were running}
+        message: {type: string}
     RegionRecoveryView:
       type: object
       properties:

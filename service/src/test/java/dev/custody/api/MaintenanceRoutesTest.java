@@ -1,5 +1,8 @@
 package dev.custody.api;
 
+import java.util.List;
+import dev.custody.api.model.RegionStopView;
+import dev.custody.api.model.MissingReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
@@ -25,6 +28,14 @@ class MaintenanceRoutesTest {
             """)
     void refusesBadInput(String path, String body, ApiError.Code expectedCode, String expectedText) {
         assertThat(api.expectError("POST", path, body, expectedCode)).contains(expectedText);
+    }
+
+    @Test
+    void stopsRegionWithMissingReplicaOnlyIfForced() {
+        api.monitor.missingReplicas = List.of(new MissingReplica("orders", 2, List.of("north-2"), List.of()));
+
+        assertThat(api.expectError("POST", "/v1/region/stop", "", ApiError.Code.REFUSED)).contains("orders", "--force");
+        assertThat(api.post("/v1/region/stop?force=true&dry_run=true", "", RegionStopView.class).nodes()).containsExactly("north-1");
     }
 
     @Test

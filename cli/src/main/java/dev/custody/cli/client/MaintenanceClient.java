@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import dev.custody.api.model.RegionStopView;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.NodeChangeView;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Drains, maintains and removes one region's nodes, and recovers its groups and its ZooKeeper quorum. */
 public final class MaintenanceClient {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
 
     private final ApiClient region;
     private final Deadline deadline;
@@ -79,6 +81,24 @@ public final class MaintenanceClient {
                 "/v1/region/recover?dry_run=" + dryRun,
                 new RegionRecoveryRequest(region.getRegionName(), lostMembers, confirmedRisk),
                 RegionRecoveryView.class);
+    }
+
+    public RegionStopView stopRegion(boolean force, boolean dryRun) {
+        String path = "/v1/region/stop?dry_run=%s&force=%s".formatted(dryRun, force);
+        return retrier.retryRequest(() -> region.sendChange(path, Map.of(), RegionStopView.class, dryRun));
+    }
+
+    /** Waits until none of the configured endpoints responds. */
+    public void awaitStop() {
+        Deadline stopDeadline = deadline.limitTo(STOP_TIMEOUT);
+        while (region.hasLiveNode()) {
+            if (stopDeadline.hasExpired()) {
+                throw new IncompleteException(
+                        "timeout: a node of region %s still responds; it has missed the order or was restarted, so stop it on its machine"
+                                .formatted(region.getRegionName()));
+            }
+            stopDeadline.sleepFor(POLL_INTERVAL);
+        }
     }
 
     /** Waits until a node is ready and names a live controller, which takes a quorum. */

@@ -5,6 +5,6 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "region",
-        description = "Pair the two regions, or recover one.",
-        subcommands = {RegionPairCommand.class, RegionRecoverCommand.class})
+        description = "Pair the two regions, or stop or recover one.",
+        subcommands = {RegionPairCommand.class, RegionStopCommand.class, RegionRecoverCommand.class})
 final class RegionCommands implements Interruptible {}

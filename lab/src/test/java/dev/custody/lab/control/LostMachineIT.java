@@ -1,5 +1,7 @@
 package dev.custody.lab.control;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.custody.lab.control.NorthRegion.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,12 +20,18 @@ class LostMachineIT {
 
     private final NorthRegion north = new NorthRegion(cluster, 10);
 
-    @Test
-    void regionThatWasStoppedAsDocumentedRestartsWithFourNodesAndNoAcceptedLoss() throws IOException {
+    @ParameterizedTest
+@ValueSource(booleans = {true, false})
+    void stoppedOrKilledRegionRestartsWithFourNodesAndNoAcceptedLoss(boolean usesCommand) throws IOException {
         north.createGroups();
         north.writeDisks("north-1", 1);
         north.awaitSettledReplicas(_ -> true);
+if (usesCommand) {
+cluster.runCustody("region", "stop", "--region=north", "--yes").assertSuccess();
+awaitCondition().until(() -> cluster.getLocalCluster().listNodes("north").stream().noneMatch(node -> cluster.getLocalCluster().isNodeRunning(node.name())));
+} else {
         north.killNodes("north-1", "north-2", "north-3", "north-4", "north-5");
+}
 
         north.startNodes("north-2", "north-3", "north-4", "north-5");
 
