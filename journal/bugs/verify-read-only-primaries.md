@@ -18,6 +18,4 @@ background threads; both ran on the event loop before.
 **Replacing replicas.** Marking one replica at a time as damaged fails when two are wrong: in either order, one can be rebuilt from the other. `group rebuild`
 therefore logs one entry that names them all. The command does not choose them by majority, because a truncated primary that seeded the standby is in a majority of four.
 
-**Not built.** A resumable job on all nodes. The command still takes one group after another.
-
 **Tests.** `ReplicaVerificationTest`, `GroupVerifyCommandTest`, `DifferingReplicaIT`.

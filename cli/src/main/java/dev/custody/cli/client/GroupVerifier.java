@@ -1,5 +1,7 @@
 package dev.custody.cli.client;
 
+import java.util.function.LongConsumer;
+import java.util.TreeMap;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -31,12 +33,13 @@ public final class GroupVerifier {
      * The comparison of one group.
      *
      * @param equalDataBytes the allocated data found equal
+     * @param resumedDataBytes the part of it that an earlier run compared, possibly at an older snapshot
      * @param replicas those that were compared to the end
      */
     public record Result(
             String group,
             UUID snapshot,
-            long equalDataBytes,
+            long equalDataBytes, long resumedDataBytes,
             List<Range> differingRanges,
             List<Replica> replicas,
             List<UncomparedReplica> uncomparedReplicas) {}
@@ -58,31 +61,50 @@ public final class GroupVerifier {
     public record Range(
             String disk, long offsetBytes, long lengthBytes, List<String> unreadableIn, List<Version> versions) {}
 
+    private record Step(long endOffset, long equalDataBytes) {}
+
     private final ClusterClient cluster;
     private final String groupName;
+    private final Map<String, Long> epochs = new TreeMap<>();
+    private final VerificationCheckpoint checkpoint;
+    private final LongConsumer equalBytesListener;
     private final List<Replica> replicas = new ArrayList<>();
     private final List<UncomparedReplica> uncomparedReplicas = new ArrayList<>();
     private final List<Range> differingRanges = new ArrayList<>();
     private int bisectionCount;
 
-    private GroupVerifier(ClusterClient cluster, String groupName) {
+    GroupVerifier(ClusterClient cluster, MergedGroup group, VerificationCheckpoint checkpoint, LongConsumer equalBytesListener) {
         this.cluster = cluster;
-        this.groupName = groupName;
+        this.groupName = group.name();
+        this.checkpoint = checkpoint;
+        this.equalBytesListener = equalBytesListener;
+        group.regions().forEach((regionName, side) -> epochs.put(regionName, side == null ? 0 : side.epoch()));
     }
 
     /** Compares the standby's snapshot or, during a split, the fork. */
-    public static Result verifyGroup(ClusterClient cluster, String groupName) {
-        return new GroupVerifier(cluster, groupName).compareReplicas();
-    }
-
-    private Result compareReplicas() {
+    Result compareReplicas() {
         PinnedSnapshot pinned = pinCommonSnapshot();
         UUID snapshot = requireNonNull(pinned.snapshot());
-        long dataBytes = 0;
-        for (DiskSpec disk : pinned.disks()) {
-            dataBytes += compareRange(new DigestRequest(snapshot, disk.name(), 0, disk.sizeBytes(), null));
+        var subject = new VerificationCheckpoint.Subject(epochs, Set.copyOf(replicas), pinned.disks());
+        VerificationCheckpoint.Position start = checkpoint.getPosition(groupName, subject);
+        long dataBytes = start.equalDataBytes();
+        equalBytesListener.accept(dataBytes);
+        for (int diskIndex = start.diskIndex(); diskIndex < pinned.disks().size(); diskIndex++) {
+            DiskSpec disk = pinned.disks().get(diskIndex);
+            for (long offset = diskIndex == start.diskIndex() ? start.offsetBytes() : 0; offset < disk.sizeBytes(); ) {
+                Step step = comparePrefix(new DigestRequest(snapshot, disk.name(), offset, disk.sizeBytes(), null));
+                offset = step.endOffset();
+                dataBytes += step.equalDataBytes();
+                equalBytesListener.accept(step.equalDataBytes());
+                if (!differingRanges.isEmpty()) {
+                    // The repair replaces whole replicas.
+                    checkpoint.removePosition(groupName);
+                } else if (uncomparedReplicas.isEmpty()) {
+                    checkpoint.setPosition(groupName, new VerificationCheckpoint.Position(subject, diskIndex, offset, dataBytes));
+                }
+            }
         }
-        return new Result(groupName, snapshot, dataBytes, differingRanges, replicas, uncomparedReplicas);
+        return new Result(groupName, snapshot, dataBytes, start.equalDataBytes(), differingRanges, replicas, uncomparedReplicas);
     }
 
     /** Also fills {@link #replicas}. */
@@ -114,17 +136,25 @@ public final class GroupVerifier {
     private long compareRange(DigestRequest range) {
         long dataBytes = 0;
         for (long offset = range.offset(); offset < range.endOffset(); ) {
-            Map<RangeDigest, List<Replica>> digests = readDigests(narrowRange(range, offset, range.endOffset()));
-            if (digests.isEmpty()) {
-                break;
-            }
-            RangeDigest shortest = Collections.min(digests.keySet(), Comparator.comparingLong(RangeDigest::endOffset));
-            dataBytes += digests.size() == 1 && shortest.sha256() != null
-                    ? shortest.dataBytes()
-                    : locateDifferences(narrowRange(range, offset, shortest.endOffset()), digests);
-            offset = shortest.endOffset();
+            Step step = comparePrefix(narrowRange(range, offset, range.endOffset()));
+            dataBytes += step.equalDataBytes();
+            offset = step.endOffset();
         }
         return dataBytes;
+    }
+
+    /** Compares as much of {@code range} as one digest covers. */
+    private Step comparePrefix(DigestRequest range) {
+        Map<RangeDigest, List<Replica>> digests = readDigests(range);
+        if (digests.isEmpty()) {
+            return new Step(range.endOffset(), 0);
+        }
+        RangeDigest shortest = Collections.min(digests.keySet(), Comparator.comparingLong(RangeDigest::endOffset));
+        return new Step(
+                shortest.endOffset(),
+                digests.size() == 1 && shortest.sha256() != null
+                        ? shortest.dataBytes()
+                        : locateDifferences(narrowRange(range, range.offset(), shortest.endOffset()), digests));
     }
 
     /** Asks all replicas at once, and groups them by their answers. One that does not answer is not asked again. */

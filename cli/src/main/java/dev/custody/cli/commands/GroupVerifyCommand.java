@@ -1,5 +1,11 @@
 package dev.custody.cli.commands;
 
+import dev.custody.cli.client.VerificationRun;
+import dev.custody.cli.client.VerificationCheckpoint;
+import java.nio.file.Path;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import static dev.custody.model.Units.formatBytes;
 
 import dev.custody.api.model.ApiError;
@@ -28,22 +34,23 @@ final class GroupVerifyCommand extends ClusterCommand {
     @Mixin
     private SelectionOptions selectionOptions;
 
+    @Option(
+            names = "--checkpoint",
+            paramLabel = "FILE",
+            description = "Record the progress in this file, and continue from it if it exists. A finished run deletes it.")
+    private @Nullable Path checkpointFile;
+
     @Override
-    int runCommand(ClusterClient cluster) {
-        List<Result> results = new ArrayList<>();
+    int runCommand(ClusterClient cluster) throws IOException {
+        List<MergedGroup> groups = cluster.selectGroups(selectionOptions.requireSelection()).groups();
+        var checkpoint = new VerificationCheckpoint(checkpointFile);
+        var printer = new ProgressPrinter(output);
+        VerificationRun.Report report = new VerificationRun(cluster, checkpoint).verifyGroups(groups,
+                progress -> printer.printProgress("%d of %s finished, %s found equal".formatted(
+                        progress.finishedGroupCount(), Formats.formatCount(groups.size(), "group"), formatBytes(progress.equalDataBytes()))));
+        List<Result> results = report.results();
         Map<String, String> failures = new TreeMap<>();
-        for (MergedGroup group :
-                cluster.selectGroups(selectionOptions.requireSelection()).groups()) {
-            try {
-                results.add(GroupVerifier.verifyGroup(cluster, group.name()));
-            } catch (ApiException exception) {
-                if (exception.getCode() != ApiError.Code.REFUSED
-                        && exception.getCode() != ApiError.Code.UNKNOWN_GROUP) {
-                    throw exception;
-                }
-                failures.put(group.name(), String.valueOf(exception.getMessage()));
-            }
-        }
+        report.failures().forEach((name, failure) -> failures.put(name, String.valueOf(failure.getMessage())));
         output.printResult(
                 new TreeMap<>(Map.of("groups", results, "uncompared_groups", failures)),
                 () -> Stream.concat(
@@ -52,17 +59,24 @@ final class GroupVerifyCommand extends ClusterCommand {
                                         .map(failure ->
                                                 "%s: not compared: %s".formatted(failure.getKey(), failure.getValue())))
                         .collect(Collectors.joining("\n")));
+        boolean hasAllReplicas = results.stream().allMatch(result -> result.uncomparedReplicas().isEmpty());
+        if (hasAllReplicas && report.failures().values().stream().noneMatch(ApiException::isUnavailable)) {
+            checkpoint.deleteFile();
+        }
         if (!failures.isEmpty()
                 || results.stream().anyMatch(result -> !result.differingRanges().isEmpty())) {
             return ExitCode.ERROR;
         }
-        return results.stream().allMatch(result -> result.uncomparedReplicas().isEmpty())
+        return hasAllReplicas
                 ? ExitCode.DONE
                 : ExitCode.INCOMPLETE;
     }
 
     private static String formatResult(Result result) {
         List<String> lines = new ArrayList<>(List.of(formatSummary(result)));
+        if (result.resumedDataBytes() > 0) {
+            lines.add("  an earlier run compared the first %s, possibly at an older snapshot".formatted(formatBytes(result.resumedDataBytes())));
+        }
         result.uncomparedReplicas()
                 .forEach(replica -> lines.add("  %s in %s was not compared: %s"
                         .formatted(replica.node(), replica.region(), replica.reason())));

@@ -1,0 +1,60 @@
+package dev.custody.cli.client;
+
+import java.util.TreeMap;
+import java.util.Set;
+import java.nio.file.Files;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.nio.file.Path;
+import dev.custody.model.DiskSpec;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.custody.config.YamlFiles;
+import java.io.IOException;
+/** How far each group has been found identical on all its replicas, so that another run can continue there. Thread-safe. */
+public final class VerificationCheckpoint {
+    /** What was compared. A position is void once any of it has changed. */
+    record Subject(Map<String, Long> epochs, Set<GroupVerifier.Replica> replicas, List<DiskSpec> disks) {}
+
+    /** The disks before {@code diskIndex} are identical, and so is that disk below {@code offsetBytes}. */
+    record Position(Subject subject, int diskIndex, long offsetBytes, long equalDataBytes) {}
+
+    private record Content(Map<String, Position> verifiedGroups) {}
+
+    private final @Nullable Path file;
+    private final Map<String, Position> positionsByGroup = new ConcurrentHashMap<>();
+
+    /** Reads {@code file} if it exists, and creates it otherwise. Without a file, nothing is stored. */
+    public VerificationCheckpoint(@Nullable Path file) {
+        this.file = file;
+        if (file != null && Files.exists(file)) {
+            positionsByGroup.putAll(YamlFiles.read(file, Content.class).verifiedGroups());
+        }
+        writeFile();
+    }
+
+    Position getPosition(String groupName, Subject subject) {
+        Position position = positionsByGroup.get(groupName);
+        return position != null && position.subject().equals(subject) ? position : new Position(subject, 0, 0, 0);
+    }
+
+    void setPosition(String groupName, Position position) {
+        positionsByGroup.put(groupName, position);
+    }
+
+    void removePosition(String groupName) {
+        positionsByGroup.remove(groupName);
+    }
+
+    void writeFile() {
+        if (file != null) {
+            YamlFiles.write(file, new Content(new TreeMap<>(positionsByGroup)));
+        }
+    }
+
+    public void deleteFile() throws IOException {
+        if (file != null) {
+            Files.deleteIfExists(file);
+        }
+    }
+}
