@@ -79,9 +79,9 @@ public final class ApiServer implements AutoCloseable {
         routes.add(Route.createGet("/v1/caller", ApiServer::describeCaller).allowWhileStarting());
         routes.add(Route.createGet(
                 "/v1/change-count", _ -> new ChangeCount(changes.readTable().getCount())));
-        routes.addAll(
-                new RegionRoutes(settings.nodeName(), settings.tls() != null, region, maintenance, finder, calls, monitor)
-                        .listRoutes());
+        routes.addAll(new RegionRoutes(
+                        settings.nodeName(), settings.tls() != null, region, maintenance, finder, calls, monitor)
+                .listRoutes());
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new AttachmentRoutes(region, attachments).listRoutes());
         routes.addAll(new VerifyRoutes(finder, calls).listRoutes());

@@ -1,19 +1,19 @@
 package dev.custody.api;
 
-import dev.custody.control.NodeStatus;
-import dev.custody.model.NameLists;
-import dev.custody.api.model.RegionStopView;
-import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.NodeChangeView;
 import dev.custody.api.model.RegionRecoveryRequest;
 import dev.custody.api.model.RegionRecoveryView;
+import dev.custody.api.model.RegionStopView;
 import dev.custody.control.ChangeScope;
 import dev.custody.control.Maintenance;
 import dev.custody.control.Maintenance.NodeChange;
+import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
+import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import java.time.Duration;
@@ -30,12 +30,12 @@ final class MaintenanceRoutes {
 
     private final Region region;
     private final Maintenance maintenance;
-private final NodeMonitor monitor;
+    private final NodeMonitor monitor;
 
     MaintenanceRoutes(Region region, Maintenance maintenance, NodeMonitor monitor) {
         this.region = region;
         this.maintenance = maintenance;
-this.monitor = monitor;
+        this.monitor = monitor;
     }
 
     List<Route> listRoutes() {
@@ -70,7 +70,7 @@ this.monitor = monitor;
                         DRY_RUN,
                         FORCE),
                 Route.createChange("/v1/groups/recover", "recover_groups", this::recoverGroups, DRY_RUN),
-Route.createChange("/v1/region/stop", "stop_region", this::stopRegion, DRY_RUN, FORCE),
+                Route.createChange("/v1/region/stop", "stop_region", this::stopRegion, DRY_RUN, FORCE),
                 // A node that waits for a ZooKeeper quorum is not ready.
                 Route.createChange("/v1/region/recover", "recover_region", this::recoverRegion, DRY_RUN)
                         .allowWhileStarting());
@@ -147,14 +147,19 @@ Route.createChange("/v1/region/stop", "stop_region", this::stopRegion, DRY_RUN, 
     private RegionStopView stopRegion(ApiCall call) {
         call.checkEmptyBody();
         boolean dryRun = call.getFlag(DRY_RUN);
-        List<String> groupNames = monitor.listMissingReplicas().stream().map(MissingReplica::group).toList();
+        List<String> groupNames = monitor.listMissingReplicas().stream()
+                .map(MissingReplica::group)
+                .toList();
         if (!call.getFlag(FORCE) && !groupNames.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.REFUSED,
                     "groups %s have fewer than three copies in sync, and may lose data if a machine does not return; wait until `custody status` shows no missing replica, or pass --force"
                             .formatted(NameLists.abbreviateNames(groupNames)));
         }
-        List<String> nodeNames = region.listNodes().stream().filter(NodeStatus::live).map(NodeStatus::name).toList();
+        List<String> nodeNames = region.listNodes().stream()
+                .filter(NodeStatus::live)
+                .map(NodeStatus::name)
+                .toList();
         if (!dryRun) {
             restrictToCall(call).stopRegion();
         }

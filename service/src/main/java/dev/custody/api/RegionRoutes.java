@@ -1,14 +1,11 @@
 package dev.custody.api;
 
-import java.time.Duration;
-import dev.custody.group.rpc.GroupRequest;
-import java.util.Collections;
-import dev.custody.api.model.MissingReplica;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.Counts;
 import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeSpace;
 import dev.custody.api.model.NodeState;
@@ -23,6 +20,7 @@ import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionIdentity;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.Addresses;
 import dev.custody.model.CustodyState;
@@ -33,7 +31,9 @@ import dev.custody.model.Protection;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stall;
 import dev.custody.replication.GroupRecovery;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,7 +55,7 @@ final class RegionRoutes {
     private final Region region;
     private final Maintenance maintenance;
     private final GroupFinder finder;
-private final GroupCalls calls;
+    private final GroupCalls calls;
     private final NodeMonitor monitor;
 
     RegionRoutes(
@@ -63,14 +63,15 @@ private final GroupCalls calls;
             boolean encrypted,
             Region region,
             Maintenance maintenance,
-            GroupFinder finder, GroupCalls calls,
+            GroupFinder finder,
+            GroupCalls calls,
             NodeMonitor monitor) {
         this.nodeName = nodeName;
         this.encrypted = encrypted;
         this.region = region;
         this.maintenance = maintenance;
         this.finder = finder;
-this.calls = calls;
+        this.calls = calls;
         this.monitor = monitor;
     }
 
@@ -301,7 +302,10 @@ this.calls = calls;
 
     /** Only a running node can be under repair. */
     private List<MissingReplica> addRepairs(List<MissingReplica> entries) {
-        Set<String> liveNames = region.listNodes().stream().filter(NodeStatus::live).map(NodeStatus::name).collect(Collectors.toSet());
+        Set<String> liveNames = region.listNodes().stream()
+                .filter(NodeStatus::live)
+                .map(NodeStatus::name)
+                .collect(Collectors.toSet());
         Map<String, GroupReply.Repairs> replies = calls.callGroups(
                 entries.stream()
                         .filter(entry -> !Collections.disjoint(liveNames, entry.outOfSyncNodes()))
@@ -311,7 +315,8 @@ this.calls = calls;
                 REPAIR_QUERY_TIMEOUT);
         var noRepairs = new GroupReply.Repairs(List.of());
         return entries.stream()
-                .map(entry -> entry.withRepairs(replies.getOrDefault(entry.group(), noRepairs).repairs()))
+                .map(entry -> entry.withRepairs(
+                        replies.getOrDefault(entry.group(), noRepairs).repairs()))
                 .toList();
     }
 

@@ -26,7 +26,8 @@ record RegionCaches(
         ZnodeCache<Liveness> liveNodes,
         ZnodeCache<Boolean> drainingNodes,
         ZnodeCache<String> controllerCandidates,
-        ZnodeCache<MaintenanceWindow> maintenanceWindows, ZnodeCache<Integer> stopOrders,
+        ZnodeCache<MaintenanceWindow> maintenanceWindows,
+        ZnodeCache<Integer> stopOrders,
         ZnodeCache<Placement> placements) {
 
     static RegionCaches createCaches(CuratorFramework curator, Consumer<Throwable> fatalHandler) {
@@ -43,7 +44,7 @@ record RegionCaches(
                 factory.createCache(Znodes.DRAINING, (_, _) -> true),
                 factory.createCache(Znodes.CONTROLLER, (data, _) -> new String(data, UTF_8)),
                 factory.createCache(Znodes.MAINTENANCE, (data, _) -> CBOR.decode(data, MaintenanceWindow.class)),
-factory.createCache(Znodes.STOP, (_, version) -> version),
+                factory.createCache(Znodes.STOP, (_, version) -> version),
                 new ZnodeCache<>(
                         curator,
                         Znodes.GROUPS,
@@ -53,7 +54,15 @@ factory.createCache(Znodes.STOP, (_, version) -> version),
     }
 
     List<ZnodeCache<?>> listCaches() {
-        return List.of(region, nodes, liveNodes, drainingNodes, controllerCandidates, maintenanceWindows, stopOrders, placements);
+        return List.of(
+                region,
+                nodes,
+                liveNodes,
+                drainingNodes,
+                controllerCandidates,
+                maintenanceWindows,
+                stopOrders,
+                placements);
     }
 
     /** Blocks until the caches hold everything that was committed before this call. */

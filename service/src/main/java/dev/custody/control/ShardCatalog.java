@@ -38,7 +38,7 @@ final class ShardCatalog implements Catalog {
     private final CuratorFramework curator;
     private final RegionCaches caches;
     private final GroupCreator groupCreator;
-private final StopOrder stopOrder;
+    private final StopOrder stopOrder;
     private final Map<UUID, Placement> placements = new LinkedHashMap<>();
     /** Of all shards. The cache's thread writes it. */
     private final Set<String> placedNames = ConcurrentHashMap.newKeySet();
@@ -53,12 +53,17 @@ private final StopOrder stopOrder;
     /** Includes the proposals that wait to be sent again. */
     private int inFlightProposalCount;
 
-    ShardCatalog(EventLoop loop, CuratorFramework curator, RegionCaches caches, GroupCreator groupCreator, StopOrder stopOrder) {
+    ShardCatalog(
+            EventLoop loop,
+            CuratorFramework curator,
+            RegionCaches caches,
+            GroupCreator groupCreator,
+            StopOrder stopOrder) {
         this.loop = loop;
         this.curator = curator;
         this.caches = caches;
         this.groupCreator = groupCreator;
-this.stopOrder = stopOrder;
+        this.stopOrder = stopOrder;
     }
 
     /** Tasks that are queued on the loop after this call see all the placements that {@code cache} holds now. */
@@ -142,7 +147,7 @@ this.stopOrder = stopOrder;
     private void sendProposal(Placement proposal) {
         ZooKeeper handle = StoreClient.findConnectedHandle(curator);
         // While the region stops, a node that exits first must stay in the in-sync sets.
-if (handle == null || stopOrder.isReceived()) {
+        if (handle == null || stopOrder.isReceived()) {
             scheduleResend(proposal);
             return;
         }

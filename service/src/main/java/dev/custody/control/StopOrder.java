@@ -1,10 +1,12 @@
 package dev.custody.control;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.time.Duration;
 import java.util.function.Supplier;
-import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.framework.CuratorFramework;
-import static java.util.Objects.requireNonNullElse;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+
 /** An operator's order that all running nodes exit. Each order raises the version of one znode. See journal/region-stop.md. */
 final class StopOrder {
     private static final String NAME = "order";

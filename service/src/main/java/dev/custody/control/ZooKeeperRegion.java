@@ -49,7 +49,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final StorageReporter reporter;
     private final StorageReportReader reportReader;
     private final WaitingCopies waitingCopies = new WaitingCopies();
-private final StopOrder stopOrder = new StopOrder();
+    private final StopOrder stopOrder = new StopOrder();
     private final RecoveryFence fence;
     private final GroupCreator groupCreator;
     private final ControllerElection election;

@@ -1,7 +1,5 @@
 package dev.custody.node;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
 import dev.custody.api.ApiServer;
 import dev.custody.api.JobWarmUp;
 import dev.custody.config.ProductVersion;
@@ -32,6 +30,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.security.Security;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
@@ -210,10 +210,11 @@ public final class Node {
     private static void exitForRegionStop(LocalNodeMonitor monitor) {
         LOG.info("the region is stopping; exiting after delay={}", REGION_STOP_DELAY);
         monitor.markStopping();
-        CompletableFuture.delayedExecutor(REGION_STOP_DELAY.toMillis(), TimeUnit.MILLISECONDS).execute(() -> {
-            NodeLog.stopQueue();
-            Runtime.getRuntime().halt(REGION_STOP_EXIT_CODE);
-        });
+        CompletableFuture.delayedExecutor(REGION_STOP_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> {
+                    NodeLog.stopQueue();
+                    Runtime.getRuntime().halt(REGION_STOP_EXIT_CODE);
+                });
     }
 
     /** After a defect or a failed disk, no state in memory can be trusted, so no other code may run. */

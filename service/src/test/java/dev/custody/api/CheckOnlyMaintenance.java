@@ -26,11 +26,11 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
     }
 
     @Override
-public void stopRegion() {
-throw runCheck();
-}
+    public void stopRegion() {
+        throw runCheck();
+    }
 
-@Override
+    @Override
     public NodeChange removeNode(String nodeName, boolean force, boolean dryRun) {
         throw runCheck();
     }

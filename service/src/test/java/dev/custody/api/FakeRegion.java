@@ -1,6 +1,5 @@
 package dev.custody.api;
 
-import dev.custody.model.RepairProgress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.ControllerListener;
@@ -29,6 +28,7 @@ import dev.custody.model.RecoveryState;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
+import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
@@ -56,7 +56,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile Reprotection reprotection = Reprotection.RESYNCING;
         volatile Protection protection = Protection.PROTECTED;
         volatile Stall stall;
- volatile List<RepairProgress> repairs = List.of();
+        volatile List<RepairProgress> repairs = List.of();
         volatile GroupReply.PeerStatus peer;
         volatile boolean deleted;
         volatile Double ageSeconds = 0.0;
@@ -159,7 +159,7 @@ final class FakeRegion implements Region, GroupClient {
         return switch (request) {
             case GroupRequest.GetStatus _, GroupRequest.GetQuickStatus _ -> createStatus(group);
             case GroupRequest.GetDetail detail -> createDetail(group, detail.afterBackupId());
-case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
+            case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
             case GroupRequest.ApplySpec apply -> applySpec(group, apply);
             case GroupRequest.StandDown command -> {
                 assertThat(command.attempt().dryRun())

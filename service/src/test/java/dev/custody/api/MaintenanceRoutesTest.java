@@ -1,11 +1,11 @@
 package dev.custody.api;
 
-import java.util.List;
-import dev.custody.api.model.RegionStopView;
-import dev.custody.api.model.MissingReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.MissingReplica;
+import dev.custody.api.model.RegionStopView;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,8 +34,11 @@ class MaintenanceRoutesTest {
     void stopsRegionWithMissingReplicaOnlyIfForced() {
         api.monitor.missingReplicas = List.of(new MissingReplica("orders", 2, List.of("north-2"), List.of()));
 
-        assertThat(api.expectError("POST", "/v1/region/stop", "", ApiError.Code.REFUSED)).contains("orders", "--force");
-        assertThat(api.post("/v1/region/stop?force=true&dry_run=true", "", RegionStopView.class).nodes()).containsExactly("north-1");
+        assertThat(api.expectError("POST", "/v1/region/stop", "", ApiError.Code.REFUSED))
+                .contains("orders", "--force");
+        assertThat(api.post("/v1/region/stop?force=true&dry_run=true", "", RegionStopView.class)
+                        .nodes())
+                .containsExactly("north-1");
     }
 
     @Test

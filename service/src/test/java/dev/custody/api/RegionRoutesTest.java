@@ -1,13 +1,12 @@
 package dev.custody.api;
 
-import dev.custody.model.RepairProgress;
-import dev.custody.api.model.MissingReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.EnsembleHealth.Member;
 import dev.custody.api.model.EnsembleHealth.MemberState;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeState;
 import dev.custody.api.model.RegionStatus;
@@ -17,6 +16,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.RepairProgress;
 import dev.custody.model.Stall;
 import java.util.List;
 import java.util.Map;

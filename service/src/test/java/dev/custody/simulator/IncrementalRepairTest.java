@@ -154,7 +154,10 @@ final class IncrementalRepairTest {
         List<RepairProgress> repairs = pair.north
                 .awaitReply(GROUP_NAME, new GroupRequest.GetDetail(null))
                 .repairs();
-        assertThat(pair.north.awaitReply(GROUP_NAME, new GroupRequest.ListRepairs()).repairs()).hasSameSizeAs(repairs);
+        assertThat(pair.north
+                        .awaitReply(GROUP_NAME, new GroupRequest.ListRepairs())
+                        .repairs())
+                .hasSameSizeAs(repairs);
         return repairs;
     }
 

@@ -271,9 +271,9 @@ public final class ApiClient {
         return endpoints.runOnAnyNode(node -> node.openResponse(path, null, STREAM_READ_TIMEOUT));
     }
 
-boolean hasLiveNode() {
-return endpoints.hasLiveNode();
-}
+    boolean hasLiveNode() {
+        return endpoints.hasLiveNode();
+    }
 
     /** Call it when a stream has failed, so that the next request does not return to a frozen node. */
     void deselectEndpoint() {

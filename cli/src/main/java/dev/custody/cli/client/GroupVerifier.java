@@ -1,7 +1,5 @@
 package dev.custody.cli.client;
 
-import java.util.function.LongConsumer;
-import java.util.TreeMap;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -17,8 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** Compares one snapshot of a group on all replicas of both regions by digests, and bisects a mismatch down to its blocks. */
@@ -39,7 +39,8 @@ public final class GroupVerifier {
     public record Result(
             String group,
             UUID snapshot,
-            long equalDataBytes, long resumedDataBytes,
+            long equalDataBytes,
+            long resumedDataBytes,
             List<Range> differingRanges,
             List<Replica> replicas,
             List<UncomparedReplica> uncomparedReplicas) {}
@@ -73,7 +74,11 @@ public final class GroupVerifier {
     private final List<Range> differingRanges = new ArrayList<>();
     private int bisectionCount;
 
-    GroupVerifier(ClusterClient cluster, MergedGroup group, VerificationCheckpoint checkpoint, LongConsumer equalBytesListener) {
+    GroupVerifier(
+            ClusterClient cluster,
+            MergedGroup group,
+            VerificationCheckpoint checkpoint,
+            LongConsumer equalBytesListener) {
         this.cluster = cluster;
         this.groupName = group.name();
         this.checkpoint = checkpoint;
@@ -100,11 +105,13 @@ public final class GroupVerifier {
                     // The repair replaces whole replicas.
                     checkpoint.removePosition(groupName);
                 } else if (uncomparedReplicas.isEmpty()) {
-                    checkpoint.setPosition(groupName, new VerificationCheckpoint.Position(subject, diskIndex, offset, dataBytes));
+                    checkpoint.setPosition(
+                            groupName, new VerificationCheckpoint.Position(subject, diskIndex, offset, dataBytes));
                 }
             }
         }
-        return new Result(groupName, snapshot, dataBytes, start.equalDataBytes(), differingRanges, replicas, uncomparedReplicas);
+        return new Result(
+                groupName, snapshot, dataBytes, start.equalDataBytes(), differingRanges, replicas, uncomparedReplicas);
     }
 
     /** Also fills {@link #replicas}. */

@@ -1,6 +1,5 @@
 package dev.custody.cli.client;
 
-import dev.custody.api.model.RegionStopView;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.NodeChangeView;
@@ -8,6 +7,7 @@ import dev.custody.api.model.RebuildRequest;
 import dev.custody.api.model.RebuildView;
 import dev.custody.api.model.RegionRecoveryRequest;
 import dev.custody.api.model.RegionRecoveryView;
+import dev.custody.api.model.RegionStopView;
 import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Drains, maintains and removes one region's nodes, and recovers its groups and its ZooKeeper quorum. */
 public final class MaintenanceClient {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
 
     private final ApiClient region;
     private final Deadline deadline;

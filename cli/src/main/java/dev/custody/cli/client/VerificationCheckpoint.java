@@ -1,16 +1,17 @@
 package dev.custody.cli.client;
 
-import java.util.TreeMap;
-import java.util.Set;
-import java.nio.file.Files;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import java.nio.file.Path;
-import dev.custody.model.DiskSpec;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.custody.config.YamlFiles;
+import dev.custody.model.DiskSpec;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /** How far each group has been found identical on all its replicas, so that another run can continue there. Thread-safe. */
 public final class VerificationCheckpoint {
     /** What was compared. A position is void once any of it has changed. */

@@ -1,20 +1,22 @@
 package dev.custody.cli.client;
 
-import java.time.Duration;
-import java.util.concurrent.Future;
-import java.util.TreeMap;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.HashMap;
-import java.util.concurrent.TimeUnit;
-import dev.custody.model.Shards;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletionService;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
+
+import dev.custody.model.Shards;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** Verifies many groups at once, the largest first, with a bounded number on each node. */
 public final class VerificationRun {
@@ -37,8 +39,9 @@ public final class VerificationRun {
 
     private final ClusterClient cluster;
     private final VerificationCheckpoint checkpoint;
-    private final CompletionService<GroupVerifier.Result> completions = new ExecutorCompletionService<>(BackgroundTasks.EXECUTOR);
-    private final Map<Future<GroupVerifier.Result>, MergedGroup> runningGroups = new HashMap<>();
+    private final CompletionService<GroupVerifier.Result> completions =
+            new ExecutorCompletionService<>(BackgroundTasks.EXECUTOR);
+    private final IdentityHashMap<Future<GroupVerifier.Result>, MergedGroup> runningGroups = new IdentityHashMap<>();
     private final Map<GroupVerifier.Replica, Integer> runningCountByNode = new HashMap<>();
     private final Map<String, GroupVerifier.Result> results = new TreeMap<>();
     private final Map<String, ApiException> failures = new TreeMap<>();
@@ -51,7 +54,8 @@ public final class VerificationRun {
 
     public Report verifyGroups(List<MergedGroup> groups, Consumer<Progress> progressListener) {
         List<MergedGroup> pendingGroups = new ArrayList<>(groups);
-        pendingGroups.sort(Comparator.comparingLong(VerificationRun::sumStoredBytes).reversed());
+        pendingGroups.sort(
+                Comparator.comparingLong(VerificationRun::sumStoredBytes).reversed());
         var checkpointDeadline = new Deadline(CHECKPOINT_INTERVAL);
         try {
             while (!pendingGroups.isEmpty() || !runningGroups.isEmpty()) {
@@ -76,11 +80,14 @@ public final class VerificationRun {
 
     private boolean tryStartGroup(MergedGroup group) {
         if (runningGroups.size() >= MAX_RUNNING_GROUP_COUNT
-                || listReplicas(group).stream().anyMatch(node -> runningCountByNode.getOrDefault(node, 0) >= MAX_GROUPS_PER_NODE)) {
+                || listReplicas(group).stream()
+                        .anyMatch(node -> runningCountByNode.getOrDefault(node, 0) >= MAX_GROUPS_PER_NODE)) {
             return false;
         }
         addRunningCount(group, 1);
-        runningGroups.put(completions.submit(new GroupVerifier(cluster, group, checkpoint, equalDataBytes::add)::compareReplicas), group);
+        runningGroups.put(
+                completions.submit(new GroupVerifier(cluster, group, checkpoint, equalDataBytes::add)::compareReplicas),
+                group);
         return true;
     }
 
@@ -120,6 +127,8 @@ public final class VerificationRun {
     }
 
     private static long sumStoredBytes(MergedGroup group) {
-        return group.regions().values().stream().mapToLong(side -> side == null ? 0 : side.storedBytes()).sum();
+        return group.regions().values().stream()
+                .mapToLong(side -> side == null ? 0 : side.storedBytes())
+                .sum();
     }
 }

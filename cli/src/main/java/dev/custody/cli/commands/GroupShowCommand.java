@@ -133,7 +133,9 @@ final class GroupShowCommand extends ClusterCommand {
         List<RepairProgress> repairs =
                 document.repairs().values().stream().flatMap(List::stream).toList();
         if (!repairs.isEmpty()) {
-            sections.add(new RepairTable().addRepairs(document.group().name(), repairs).formatRows());
+            sections.add(new RepairTable()
+                    .addRepairs(document.group().name(), repairs)
+                    .formatRows());
         }
         if (spec != null) {
             sections.add(formatDisks(spec));

@@ -1,22 +1,18 @@
 package dev.custody.cli.commands;
 
-import dev.custody.cli.client.VerificationRun;
-import dev.custody.cli.client.VerificationCheckpoint;
-import java.nio.file.Path;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import static dev.custody.model.Units.formatBytes;
 
-import dev.custody.api.model.ApiError;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
-import dev.custody.cli.client.GroupVerifier;
 import dev.custody.cli.client.GroupVerifier.Range;
 import dev.custody.cli.client.GroupVerifier.Replica;
 import dev.custody.cli.client.GroupVerifier.Result;
 import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.VerificationCheckpoint;
+import dev.custody.cli.client.VerificationRun;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,8 +20,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "verify",
@@ -37,17 +35,24 @@ final class GroupVerifyCommand extends ClusterCommand {
     @Option(
             names = "--checkpoint",
             paramLabel = "FILE",
-            description = "Record the progress in this file, and continue from it if it exists. A finished run deletes it.")
+            description =
+                    "Record the progress in this file, and continue from it if it exists. A finished run deletes it.")
     private @Nullable Path checkpointFile;
 
     @Override
     int runCommand(ClusterClient cluster) throws IOException {
-        List<MergedGroup> groups = cluster.selectGroups(selectionOptions.requireSelection()).groups();
+        List<MergedGroup> groups =
+                cluster.selectGroups(selectionOptions.requireSelection()).groups();
         var checkpoint = new VerificationCheckpoint(checkpointFile);
         var printer = new ProgressPrinter(output);
-        VerificationRun.Report report = new VerificationRun(cluster, checkpoint).verifyGroups(groups,
-                progress -> printer.printProgress("%d of %s finished, %s found equal".formatted(
-                        progress.finishedGroupCount(), Formats.formatCount(groups.size(), "group"), formatBytes(progress.equalDataBytes()))));
+        VerificationRun.Report report = new VerificationRun(cluster, checkpoint)
+                .verifyGroups(
+                        groups,
+                        progress -> printer.printProgress("%d of %s finished, %s found equal"
+                                .formatted(
+                                        progress.finishedGroupCount(),
+                                        Formats.formatCount(groups.size(), "group"),
+                                        formatBytes(progress.equalDataBytes()))));
         List<Result> results = report.results();
         Map<String, String> failures = new TreeMap<>();
         report.failures().forEach((name, failure) -> failures.put(name, String.valueOf(failure.getMessage())));
@@ -59,7 +64,8 @@ final class GroupVerifyCommand extends ClusterCommand {
                                         .map(failure ->
                                                 "%s: not compared: %s".formatted(failure.getKey(), failure.getValue())))
                         .collect(Collectors.joining("\n")));
-        boolean hasAllReplicas = results.stream().allMatch(result -> result.uncomparedReplicas().isEmpty());
+        boolean hasAllReplicas =
+                results.stream().allMatch(result -> result.uncomparedReplicas().isEmpty());
         if (hasAllReplicas && report.failures().values().stream().noneMatch(ApiException::isUnavailable)) {
             checkpoint.deleteFile();
         }
@@ -67,15 +73,14 @@ final class GroupVerifyCommand extends ClusterCommand {
                 || results.stream().anyMatch(result -> !result.differingRanges().isEmpty())) {
             return ExitCode.ERROR;
         }
-        return hasAllReplicas
-                ? ExitCode.DONE
-                : ExitCode.INCOMPLETE;
+        return hasAllReplicas ? ExitCode.DONE : ExitCode.INCOMPLETE;
     }
 
     private static String formatResult(Result result) {
         List<String> lines = new ArrayList<>(List.of(formatSummary(result)));
         if (result.resumedDataBytes() > 0) {
-            lines.add("  an earlier run compared the first %s, possibly at an older snapshot".formatted(formatBytes(result.resumedDataBytes())));
+            lines.add("  an earlier run compared the first %s, possibly at an older snapshot"
+                    .formatted(formatBytes(result.resumedDataBytes())));
         }
         result.uncomparedReplicas()
                 .forEach(replica -> lines.add("  %s in %s was not compared: %s"

@@ -1,8 +1,8 @@
 package dev.custody.cli.commands;
 
-import dev.custody.api.model.MissingReplica;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.NodeList;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
@@ -21,7 +21,10 @@ import picocli.CommandLine.Mixin;
 final class NodeListCommand extends ClusterCommand {
     record Entry(String region, @JsonUnwrapped NodeList.NodeView node) {}
 
-    record Document(List<Entry> nodes, Map<String, EnsembleHealth> ensembles, Map<String, List<MissingReplica>> missingReplicas) {}
+    record Document(
+            List<Entry> nodes,
+            Map<String, EnsembleHealth> ensembles,
+            Map<String, List<MissingReplica>> missingReplicas) {}
 
     @Mixin
     private RegionFilter regionFilter;
@@ -40,7 +43,7 @@ final class NodeListCommand extends ClusterCommand {
                 .toList();
         Map<String, EnsembleHealth> ensembles = new LinkedHashMap<>();
         lists.responses().forEach((regionName, list) -> ensembles.put(regionName, list.ensemble()));
-Map<String, List<MissingReplica>> missingReplicas = new LinkedHashMap<>();
+        Map<String, List<MissingReplica>> missingReplicas = new LinkedHashMap<>();
         lists.responses().forEach((regionName, list) -> missingReplicas.put(regionName, list.missingReplicas()));
         output.printResult(
                 new Document(entries, ensembles, missingReplicas),

@@ -1,12 +1,12 @@
 package dev.custody.cli.commands;
 
-import dev.custody.cli.client.ApiClient;
 import dev.custody.api.model.RegionStopView;
-import dev.custody.cli.client.MaintenanceClient;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
-import picocli.CommandLine.Option;
+import dev.custody.cli.client.MaintenanceClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(name = "stop", description = "Stop all nodes of a region, and keep every replica in sync.")
 final class RegionStopCommand extends MaintenanceCommand {
@@ -33,7 +33,9 @@ final class RegionStopCommand extends MaintenanceCommand {
         if (!changeOptions.noWait) {
             client.awaitStop();
         }
-        output.printResult(result, () -> "region %s %s".formatted(regionName, changeOptions.noWait ? "is stopping" : "has stopped"));
+        output.printResult(
+                result,
+                () -> "region %s %s".formatted(regionName, changeOptions.noWait ? "is stopping" : "has stopped"));
         return ExitCode.DONE;
     }
 }

@@ -1,10 +1,11 @@
 package dev.custody.cli.commands;
 
-import dev.custody.cli.Table;
 import dev.custody.api.model.MissingReplica;
-import java.util.List;
-import java.util.Comparator;
+import dev.custody.cli.Table;
 import dev.custody.model.RepairProgress;
+import java.util.Comparator;
+import java.util.List;
+
 /** The progress of replicas' repairs. */
 final class RepairTable {
     private final Table table = new Table("REPAIR OF", "ON", "PHASE", "COPIED", "REMAINING", "RATE", "TIME LEFT");
@@ -29,7 +30,8 @@ final class RepairTable {
 
     /** Returns the totals and the running repairs first, or nothing without a repair. */
     static String formatRegion(String regionName, List<MissingReplica> entries) {
-        List<RepairProgress> repairs = entries.stream().flatMap(entry -> entry.repairs().stream()).toList();
+        List<RepairProgress> repairs =
+                entries.stream().flatMap(entry -> entry.repairs().stream()).toList();
         if (repairs.isEmpty()) {
             return "";
         }
@@ -41,7 +43,9 @@ final class RepairTable {
                 .formatted(
                         regionName,
                         Formats.formatCount(repairs.size(), "replica"),
-                        Formats.formatBytes(repairs.stream().mapToLong(RepairProgress::remainingBytes).sum()),
+                        Formats.formatBytes(repairs.stream()
+                                .mapToLong(RepairProgress::remainingBytes)
+                                .sum()),
                         Formats.formatBytes(sumRates(repairs)),
                         table.formatRows());
     }

@@ -1,10 +1,5 @@
 package dev.custody.cli.commands;
 
-import java.util.Set;
-import java.nio.file.Files;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Collections;
-import java.util.function.BiFunction;
 import static dev.custody.cli.ApiSamples.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,9 +12,14 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Protection;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -95,11 +95,17 @@ class GroupVerifyCommandTest {
     /** Node n2 fails at the second of two blocks. A replaced node has not been compared in the first. */
     @ParameterizedTest
     @CsvSource({"n2, 4096", "n3, 0"})
-    void resumesWhereReplicaFailedUnlessItWasReplaced(String laterNode, long expectedOffset, @TempDir Path directory) throws IOException {
+    void resumesWhereReplicaFailedUnlessItWasReplaced(String laterNode, long expectedOffset, @TempDir Path directory)
+            throws IOException {
         Path file = directory.resolve("verify.yaml");
         Set<Long> offsets = ConcurrentHashMap.newKeySet();
-        setTwoBlocks("n2", (node, offset) -> node.equals("n2") && offset > 0 ? new ApiError(ApiError.Code.REFUSED, "not in sync") : new RangeDigest("aa", offset + 4096, 4096));
-        assertThat(cluster.runCommand("group verify a --checkpoint", file).exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        setTwoBlocks(
+                "n2",
+                (node, offset) -> node.equals("n2") && offset > 0
+                        ? new ApiError(ApiError.Code.REFUSED, "not in sync")
+                        : new RangeDigest("aa", offset + 4096, 4096));
+        assertThat(cluster.runCommand("group verify a --checkpoint", file).exitCode())
+                .isEqualTo(ExitCode.INCOMPLETE);
 
         setTwoBlocks(laterNode, (_, offset) -> {
             offsets.add(offset);
@@ -110,17 +116,23 @@ class GroupVerifyCommandTest {
         assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
         assertThat(Collections.min(offsets)).isEqualTo(expectedOffset);
         assertThat(result.parseJson().at("/groups/0/equal_data_bytes").asLong()).isEqualTo(8192);
-        assertThat(result.parseJson().at("/groups/0/resumed_data_bytes").asLong()).isEqualTo(expectedOffset);
+        assertThat(result.parseJson().at("/groups/0/resumed_data_bytes").asLong())
+                .isEqualTo(expectedOffset);
         assertThat(file).doesNotExist();
     }
 
     @Test
     void reportsDifferenceAgainInResumedRun(@TempDir Path directory) {
         Path file = directory.resolve("verify.yaml");
-        setTwoBlocks("n2", (node, offset) -> node.equals("n2") && offset > 0 ? new ApiError(ApiError.Code.REFUSED, "not in sync") : new RangeDigest(node.equals("s1") && offset == 0 ? "bb" : "aa", offset + 4096, 4096));
+        setTwoBlocks(
+                "n2",
+                (node, offset) -> node.equals("n2") && offset > 0
+                        ? new ApiError(ApiError.Code.REFUSED, "not in sync")
+                        : new RangeDigest(node.equals("s1") && offset == 0 ? "bb" : "aa", offset + 4096, 4096));
 
         for (int runIndex = 0; runIndex < 2; runIndex++) {
-            assertThat(cluster.runCommand("group verify a --checkpoint", file).stdout()).contains("4096 bytes at offset 0");
+            assertThat(cluster.runCommand("group verify a --checkpoint", file).stdout())
+                    .contains("4096 bytes at offset 0");
             assertThat(file).exists();
         }
     }
@@ -129,18 +141,23 @@ class GroupVerifyCommandTest {
     void keepsFileThatIsNoCheckpoint(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("groups.yaml"), "groups: []");
 
-        assertThat(cluster.runCommand("group verify a --checkpoint", file).stderr()).contains("groups.yaml");
+        assertThat(cluster.runCommand("group verify a --checkpoint", file).stderr())
+                .contains("groups.yaml");
         assertThat(file).hasContent("groups: []");
     }
 
     private void setTwoBlocks(String secondNode, BiFunction<String, Long, Object> getResponse) {
         List<DiskSpec> disks = List.of(new DiskSpec("data", 8192));
-        cluster.north.setHandler("/v1/groups/a/pins", _ -> new PinnedSnapshot(new UUID(0, 1), disks, List.of("n1", secondNode)));
-        cluster.south.setHandler("/v1/groups/a/pins", _ -> new PinnedSnapshot(new UUID(0, 1), disks, List.of("s1", "s2")));
+        cluster.north.setHandler(
+                "/v1/groups/a/pins", _ -> new PinnedSnapshot(new UUID(0, 1), disks, List.of("n1", secondNode)));
+        cluster.south.setHandler(
+                "/v1/groups/a/pins", _ -> new PinnedSnapshot(new UUID(0, 1), disks, List.of("s1", "s2")));
         for (FakeNode region : List.of(cluster.north, cluster.south)) {
             region.setHandler(
                     "/v1/groups/a/digest",
-                    request -> getResponse.apply(request.body().required("node").asText(), request.body().required("offset").asLong()));
+                    request -> getResponse.apply(
+                            request.body().required("node").asText(),
+                            request.body().required("offset").asLong()));
         }
     }
 

@@ -3,16 +3,19 @@ package dev.custody.cli.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.EnsembleHealth;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.NodeChangeView;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeState;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
+import dev.custody.model.RepairProgress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +35,21 @@ class NodeMaintenanceCommandTest {
         var node = new NodeList.NodeView("n4", null, NodeState.UP, true, true, false, null, null, false, "", "", 0, 0);
         cluster.north.setHandler(
                 "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node), List.of()));
+    }
+
+    @Test
+    void listsRunningRepairsBeforeQueuedOnes() {
+        var queued = new RepairProgress("n1", RepairProgress.Phase.QUEUED, 0, 1 << 20, 0, null);
+        var running = new RepairProgress("n1", RepairProgress.Phase.COPYING, 1 << 20, 30 << 20, 2 << 20, 15.0);
+        List<MissingReplica> entries = List.of(
+                new MissingReplica("a", 2, List.of("n1"), List.of(queued)),
+                new MissingReplica("b", 2, List.of("n1"), List.of(running)));
+        cluster.north.setHandler(
+                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(), entries));
+
+        assertThat(cluster.runCommand("node list --region north").stdout())
+                .contains("Repairs in north: 2 replicas, 31.0 MiB left, at 2.0 MiB/s.")
+                .containsPattern("b +n1 +copying +1.0 MiB +30.0 MiB +2.0 MiB/s +15 ?s\\na +n1 +queued");
     }
 
     @ParameterizedTest

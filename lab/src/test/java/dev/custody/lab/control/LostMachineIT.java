@@ -1,7 +1,5 @@
 package dev.custody.lab.control;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.custody.lab.control.NorthRegion.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +9,9 @@ import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
 import java.io.IOException;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostMachineIT {
     @RegisterExtension
@@ -21,17 +20,19 @@ class LostMachineIT {
     private final NorthRegion north = new NorthRegion(cluster, 10);
 
     @ParameterizedTest
-@ValueSource(booleans = {true, false})
+    @ValueSource(booleans = {true, false})
     void stoppedOrKilledRegionRestartsWithFourNodesAndNoAcceptedLoss(boolean usesCommand) throws IOException {
         north.createGroups();
         north.writeDisks("north-1", 1);
         north.awaitSettledReplicas(_ -> true);
-if (usesCommand) {
-cluster.runCustody("region", "stop", "--region=north", "--yes").assertSuccess();
-awaitCondition().until(() -> cluster.getLocalCluster().listNodes("north").stream().noneMatch(node -> cluster.getLocalCluster().isNodeRunning(node.name())));
-} else {
-        north.killNodes("north-1", "north-2", "north-3", "north-4", "north-5");
-}
+        if (usesCommand) {
+            cluster.runCustody("region", "stop", "--region=north", "--yes").assertSuccess();
+            awaitCondition()
+                    .until(() -> cluster.getLocalCluster().listNodes("north").stream()
+                            .noneMatch(node -> ProcessHandle.of(node.pid()).isPresent()));
+        } else {
+            north.killNodes("north-1", "north-2", "north-3", "north-4", "north-5");
+        }
 
         north.startNodes("north-2", "north-3", "north-4", "north-5");
 

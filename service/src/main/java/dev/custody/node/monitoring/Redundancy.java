@@ -33,7 +33,8 @@ record Redundancy(NodeId localNode, Set<String> liveNodeNames) {
                 inSyncNames.size(),
                 placement.replicas().stream()
                         .filter(name -> !inSyncNames.contains(name))
-                        .toList(), List.of());
+                        .toList(),
+                List.of());
     }
 
     boolean involvesLocalNode(Placement placement) {
