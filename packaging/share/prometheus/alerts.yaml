@@ -137,6 +137,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its space left"
 
+      - alert: CustodyRecoveryPointsDegraded
+        expr: sum by (region, condition) (custody_recovery_point_groups{condition!="ok"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} lack scheduled recovery points ({{ $labels.condition }})"
+          description: "`custody status` names them, and `custody group show` gives the history that remains."
+
       - alert: CustodyNodeDown
         expr: max by (job, instance) (up{job="custody"} == 0 or custody_ready == 0)
         for: 5m

@@ -75,7 +75,8 @@ public final class ApiSamples {
                 null,
                 null,
                 0,
-                isDeleted);
+                isDeleted,
+                null);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }
 

@@ -10,37 +10,58 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.control.Region;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.JobAction;
+import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Resolves selections to the backups that this region stores. */
 record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
-    BackupList listBackups(List<GroupFinder.FoundGroup> groups, Predicate<BackupView> filter, Duration timeout) {
+    /** Lists the matches of {@code selection}, and its confirmed backups. */
+    BackupList listBackups(List<GroupFinder.FoundGroup> groups, BackupSelection selection, Duration timeout) {
+        boolean includesScheduled = selection.cause() == Backup.Cause.SCHEDULE;
+        Set<String> confirmedIds = Objects.requireNonNullElse(selection.confirmedIds(), Set.of());
+        Map<String, List<String>> idsByGroupName = selection.ids().stream()
+                .collect(Collectors.groupingBy(id -> requireNonNull(Names.findGroupOfBackup(id))));
+        Function<String, GroupRequest.GetDetail> createRequest = name ->
+                new GroupRequest.GetDetail(null, includesScheduled, idsByGroupName.getOrDefault(name, List.of()));
+        List<GroupFinder.FoundGroup> owners = groups.stream()
+                .filter(group -> group.status() == null
+                        || group.status().backupCount() > 0
+                        || (group.status().recoveryPoints() != null
+                                && (includesScheduled || !selection.ids().isEmpty())))
+                .toList();
         Map<String, GroupReply.Detail> details = calls.readDetails(
-                groups.stream()
-                        .filter(group ->
-                                group.status() != null && group.status().backupCount() > 0)
+                owners.stream()
+                        .filter(group -> group.status() != null)
                         .map(GroupFinder.FoundGroup::getName)
                         .toList(),
+                createRequest,
                 timeout);
-        List<String> groupNames = groups.stream()
-                .filter(group -> group.status() == null || group.status().backupCount() > 0)
-                .map(GroupFinder.FoundGroup::getName)
-                .toList();
+        List<String> groupNames =
+                owners.stream().map(GroupFinder.FoundGroup::getName).toList();
         List<BackupView> backups = groupNames.stream()
                 .map(details::get)
                 .filter(Objects::nonNull)
-                .flatMap(detail -> describeBackups(calls.joinAllPages(detail), region.getName()).stream()
-                        .sorted(Comparator.comparingLong(BackupView::epoch)))
-                .filter(filter)
+                .flatMap(detail ->
+                        describeBackups(
+                                        calls.joinAllPages(
+                                                createRequest.apply(
+                                                        detail.status().name()),
+                                                detail),
+                                        region.getName())
+                                .stream()
+                                .sorted(Comparator.comparingLong(BackupView::epoch)))
+                .filter(backup -> selection.matchesBackup(backup) || confirmedIds.contains(backup.id()))
                 .toList();
         return new BackupList(
                 region.getName(),
@@ -57,11 +78,7 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
         List<GroupFinder.FoundGroup> groups = finder.selectBackupOwnersForJob(omitSelector(selection.selectGroups()));
         Map<String, GroupFinder.FoundGroup> groupsByName =
                 groups.stream().collect(toMap(GroupFinder.FoundGroup::getName, group -> group));
-        BackupList list = listBackups(
-                groups,
-                backup ->
-                        selection.matchesBackup(backup) || (confirmedIds != null && confirmedIds.contains(backup.id())),
-                GroupCalls.COMMAND_TIMEOUT);
+        BackupList list = listBackups(groups, selection, GroupCalls.COMMAND_TIMEOUT);
         boolean needsCertainLabels =
                 action == JobAction.DELETE_BACKUP && !selection.selector().isEmpty();
         return Stream.concat(

@@ -36,14 +36,19 @@ final class BackupRoutes {
     List<Route> listRoutes() {
         return List.of(
                 Route.createGet(
-                        "/v1/backups", call -> listBackups(call, GroupSelection.ALL, true), "created_by", "empty"),
+                        "/v1/backups",
+                        call -> listBackups(call, GroupSelection.ALL, true),
+                        "created_by",
+                        "empty",
+                        "cause"),
                 Route.createQuery(
                         "/v1/backups/query",
                         Role.VIEWER,
                         call -> listBackups(call, call.readBody(GroupSelection.class), call.getFlag("ignore_missing")),
                         "ignore_missing",
                         "created_by",
-                        "empty"),
+                        "empty",
+                        "cause"),
                 Route.createGet("/v1/backups/{id}", call -> getBackup(call.getPathParameter("id"))),
                 Route.createGet("/v1/backups/{id}/disks/{disk}/changes", this::listChanges, "offset", "since"),
                 Route.createRawGet(
@@ -56,12 +61,18 @@ final class BackupRoutes {
     }
 
     private BackupList listBackups(ApiCall call, GroupSelection groups, boolean ignoreMissing) {
+        String cause = call.findQueryParameter("cause");
         var filter = new BackupSelection(
-                Set.of(), call.findQueryParameter("created_by"), groups.selector(), call.getFlag("empty"));
+                Set.of(),
+                call.findQueryParameter("created_by"),
+                groups.selector(),
+                call.getFlag("empty"),
+                cause == null ? null : ApiException.validateInput(() -> BackupSelection.parseCause(cause)),
+                null);
         BackupList list = new BackupFinder(region, finder, calls)
                 .listBackups(
                         finder.selectBackupOwners(BackupFinder.omitSelector(groups), ignoreMissing),
-                        filter::matchesBackup,
+                        filter,
                         GroupCalls.QUERY_TIMEOUT);
         if (!ignoreMissing && list.backups().isEmpty() && !groups.selector().isEmpty()) {
             // Throws if no group has the labels either.
@@ -75,7 +86,8 @@ final class BackupRoutes {
         if (groupName == null || region.findPlacement(groupName) == null) {
             throw createUnknownBackupError(backupId);
         }
-        GroupReply.Detail detail = calls.joinAllPages(calls.readDetail(groupName));
+        var request = new GroupRequest.GetDetail(null, false, List.of(backupId));
+        GroupReply.Detail detail = calls.joinAllPages(request, calls.readDetail(groupName, request));
         Backup backup = detail.backups().stream()
                 .filter(label -> label.id().equals(Names.removeForkSuffix(backupId)))
                 .findFirst()

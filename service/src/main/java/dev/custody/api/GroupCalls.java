@@ -110,17 +110,28 @@ final class GroupCalls {
 
     /** Returns the first page of each available group's detail. */
     Map<String, GroupReply.Detail> readDetails(Collection<String> groupNames, Duration idleTimeout) {
+        return readDetails(groupNames, _ -> new GroupRequest.GetDetail(null), idleTimeout);
+    }
+
+    Map<String, GroupReply.Detail> readDetails(
+            Collection<String> groupNames,
+            Function<String, GroupRequest.GetDetail> createRequest,
+            Duration idleTimeout) {
         RequestMemory.reserveOutput(DETAIL_PAGE_BYTES);
-        return callGroups(groupNames, _ -> new GroupRequest.GetDetail(null), idleTimeout);
+        return callGroups(groupNames, createRequest::apply, idleTimeout);
     }
 
     GroupReply.Detail readDetail(String groupName) {
+        return readDetail(groupName, new GroupRequest.GetDetail(null));
+    }
+
+    GroupReply.Detail readDetail(String groupName, GroupRequest.GetDetail request) {
         RequestMemory.reserveOutput(DETAIL_PAGE_BYTES);
-        return callGroup(groupName, new GroupRequest.GetDetail(null), COMMAND_TIMEOUT);
+        return callGroup(groupName, request, COMMAND_TIMEOUT);
     }
 
     /** Returns the backups of {@code firstPage} and of all later pages, oldest first. */
-    GroupReply.Detail joinAllPages(GroupReply.Detail firstPage) {
+    GroupReply.Detail joinAllPages(GroupRequest.GetDetail request, GroupReply.Detail firstPage) {
         Map<String, Backup> backupsById = new LinkedHashMap<>();
         Map<String, Long> storedBytesById = new LinkedHashMap<>();
         GroupReply.Detail page = firstPage;
@@ -141,7 +152,7 @@ final class GroupCalls {
             }
             page = callGroup(
                     page.status().name(),
-                    new GroupRequest.GetDetail(page.backups().getLast().id()),
+                    request.continueAfter(page.backups().getLast().id()),
                     COMMAND_TIMEOUT);
             chargeReply(page);
         }

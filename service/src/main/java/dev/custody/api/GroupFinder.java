@@ -8,6 +8,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
@@ -172,8 +173,11 @@ final class GroupFinder {
      * other, so that a client sends one selection to both regions. Such a job may be empty, and then keeps a retry
      * from acting here after the roles have changed.
      */
-    List<FoundGroup> selectForAction(JobAction action, GroupSelection selection) {
+    List<FoundGroup> selectForAction(JobAction action, JobTarget target, GroupSelection selection) {
 
+        if (action == JobAction.RESTORE_IN_PLACE && target.at() != null) {
+            return selectByState(selection, state -> state != CustodyState.STANDBY);
+        }
         return switch (action) {
             case TAKEOVER, RELEASE, RESYNC, RESEED -> selectGroups(selection, false, JOB_SELECTION);
             case FAILOVER ->

@@ -76,7 +76,7 @@ final class GroupRoutes {
         if (group.status() == null) {
             return new GroupDetail(region.getName(), describeGroup(group), null, List.of(), Map.of(), List.of());
         }
-        GroupReply.Detail detail = calls.joinAllPages(calls.readDetail(groupName));
+        GroupReply.Detail detail = calls.joinAllPages(new GroupRequest.GetDetail(null), calls.readDetail(groupName));
         return new GroupDetail(
                 region.getName(),
                 describeGroup(new GroupFinder.FoundGroup(group.placement(), detail.status())),
@@ -189,6 +189,7 @@ final class GroupRoutes {
                 status.lastWriteTimeMillis(),
                 status.peerBranch(),
                 status.storedBytes(),
-                status.deleted());
+                status.deleted(),
+                status.recoveryPoints());
     }
 }

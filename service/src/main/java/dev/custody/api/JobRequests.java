@@ -17,6 +17,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ final class JobRequests {
             Set.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP, JobAction.COPY_BACKUP, JobAction.DELETE_BACKUP);
     private static final Set<JobAction> ALL_COPIES_ACTIONS =
             Set.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP, JobAction.DELETE_BACKUP);
+
+    private static final Set<JobAction> POINT_TIME_ACTIONS =
+            Set.of(JobAction.RESTORE_IN_PLACE, JobAction.RESTORE_AS_GROUP, JobAction.START_DRILL);
 
     private JobRequests() {}
 
@@ -146,7 +150,7 @@ final class JobRequests {
         }
         if (!backups.hasCriteria()) {
             throw ApiException.createInvalidRequest(
-                    "backups needs at least one of ids, created_by, selector and empty");
+                    "backups needs at least one of ids, created_by, cause, selector and empty");
         }
         if (backups.createdBy() != null) {
             checkRequestId(backups.createdBy());
@@ -162,7 +166,9 @@ final class JobRequests {
         JobAction action = request.action();
         JobTarget target = request.target();
         String backupId = target.backupId();
-        if (action.needsBackup() != (backupId != null || request.backups() != null)) {
+        if (target.at() != null) {
+            checkPointTime(request, target.at());
+        } else if (action.needsBackup() != (backupId != null || request.backups() != null)) {
             throw ApiException.createInvalidRequest(
                     "target.backup_id is required for the actions on a backup, and applies to no other");
         }
@@ -220,6 +226,25 @@ final class JobRequests {
         }
     }
 
+    private static void checkPointTime(JobRequest request, JobTarget.PointTime at) {
+        JobAction action = request.action();
+        GroupSelection groups = request.groups();
+        if (!POINT_TIME_ACTIONS.contains(action)
+                || groups == null
+                || request.target().backupId() != null
+                || request.target().backupInPeer()) {
+            throw ApiException.createInvalidRequest(
+                    "target.at applies only to actions restore_in_place, restore_as_group and start_drill, with groups and without target.backup_id");
+        }
+        if (at.timeMillis() <= 0) {
+            throw ApiException.createInvalidRequest(
+                    "target.at.time_millis: %d is not a time after 1970".formatted(at.timeMillis()));
+        }
+        if (action == JobAction.RESTORE_AS_GROUP && groups.names().size() != 1) {
+            throw ApiException.createInvalidRequest("groups must name exactly one group for action restore_as_group");
+        }
+    }
+
     /** The digest is stored with the job, so this canonical form must not change. */
     private static String digestSelection(JobRequest request) {
         if (request.plan() != null) {
@@ -227,11 +252,15 @@ final class JobRequests {
         }
         BackupSelection backups = request.backups();
         if (backups != null) {
-            return digestValues(List.of(
+            List<Object> values = new ArrayList<>(List.of(
                     new TreeSet<>(backups.ids()),
                     requireNonNullElse(backups.createdBy(), ""),
                     new TreeMap<>(backups.selector()),
                     backups.empty()));
+            if (backups.cause() != null) {
+                values.add(backups.cause());
+            }
+            return digestValues(values);
         }
         return digestGroups(requireNonNull(request.groups()));
     }

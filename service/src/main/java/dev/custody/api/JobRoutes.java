@@ -170,7 +170,10 @@ final class JobRoutes {
             return applyClientView(
                     request,
                     describeGroups(
-                            finder.selectForAction(request.action(), requireNonNull(request.groups())).stream(),
+                            finder
+                                    .selectForAction(
+                                            request.action(), request.target(), requireNonNull(request.groups()))
+                                    .stream(),
                             Map.of()));
         }
         Map<String, PlannedCustody> preconditions = PlanSteps.listPreconditions(request, plan, region.getName());

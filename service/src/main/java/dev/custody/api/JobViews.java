@@ -74,7 +74,9 @@ final class JobViews {
     /** A job that has taken exactly the groups that its request names leaves none to the other region, unless one may be split. */
     private static boolean needsPeerPart(JobDefinition definition) {
         JobParameters parameters = definition.parameters();
-        if (!ROLE_ACTIONS.contains(parameters.action())) {
+        boolean restoresByTime = parameters.action() == JobAction.RESTORE_IN_PLACE
+                && parameters.target().at() != null;
+        if (!ROLE_ACTIONS.contains(parameters.action()) && !restoresByTime) {
             return parameters.target().allCopies();
         }
         List<String> groupNames =

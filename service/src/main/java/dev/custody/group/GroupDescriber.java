@@ -2,6 +2,7 @@ package dev.custody.group;
 
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.backup.Divergence;
+import dev.custody.group.backup.PointDescriber;
 import dev.custody.group.delta.StallDetector;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.peer.GroupMirror;
@@ -9,7 +10,9 @@ import dev.custody.group.peer.LagControl;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.ServerSupervisor;
+import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
@@ -31,12 +34,16 @@ record GroupDescriber(
         GroupMirror mirror,
         LagControl lag,
         Divergence divergence,
+        PointDescriber points,
         StallDetector stallDetector,
         ServerControl servers,
         TransferScheduler transfers,
         ServerSupervisor supervisor) {
     /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
     private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
+
+    /** Describing a point takes time in proportion to their number, during which the shard serves no write. */
+    private static final int MAX_BACKUP_PAGE_COUNT = StateLimits.MAX_STAND_DOWN_BACKUP_COUNT;
 
     GroupReply.Status buildStatus(ChangeSize writtenSize) {
         GroupState state = context.getCommitted();
@@ -68,7 +75,9 @@ record GroupDescriber(
                 supervisor.listRunningServers(context.getGroupId()),
                 servers.listServersNotRunning(),
                 state.describeClientEntries(context.getRecoveryTerm()),
-                state.listBackups().size(),
+                (int) state.listBackups().stream()
+                        .filter(backup -> !backup.isScheduled())
+                        .count(),
                 state.getRequests().getRecordCount(),
                 state.isDeleted(),
                 fork == null || fork.snapshot().isInitial()
@@ -78,17 +87,22 @@ record GroupDescriber(
                 transfers.getCeilingBytesPerSecond(),
                 mirror.describeBranches(divergedSize.dataBytes()),
                 context.getLayers().estimateStoredBytes(),
-                backlog == null ? 0 : backlog.nextDeltaBytes());
+                backlog == null ? 0 : backlog.nextDeltaBytes(),
+                points.buildStatus());
     }
 
-    GroupReply.Detail buildDetail(@Nullable String afterBackupId) {
-        Iterator<StoredBackup> remaining = listBackupsAfter(afterBackupId).iterator();
+    GroupReply.Detail buildDetail(GroupRequest.GetDetail request) {
+        Iterator<StoredBackup> remaining = listRemainingBackups(request).iterator();
         List<Backup> page = new ArrayList<>();
         Map<String, Long> storedBytes = new TreeMap<>();
         long headLayerId = context.getCommitted().getChain().getHeadLayerId();
-        for (int pageBytes = 0; pageBytes < MAX_BACKUP_PAGE_BYTES && remaining.hasNext(); ) {
+        for (int pageBytes = 0;
+                pageBytes < MAX_BACKUP_PAGE_BYTES && page.size() < MAX_BACKUP_PAGE_COUNT && remaining.hasNext(); ) {
             StoredBackup backup = remaining.next();
-            page.add(divergence.describeBackup(backup));
+            page.add(
+                    backup.label().cause().isRecoveryPoint()
+                            ? points.describePoint(backup)
+                            : divergence.describeBackup(backup));
             storedBytes.put(
                     backup.label().id(),
                     context.getLayers()
@@ -116,8 +130,13 @@ record GroupDescriber(
                         .limitToDisks(state.getChain().getLayout());
     }
 
-    private List<StoredBackup> listBackupsAfter(@Nullable String backupId) {
-        List<StoredBackup> backups = List.copyOf(context.getCommitted().listBackups());
+    private List<StoredBackup> listRemainingBackups(GroupRequest.GetDetail request) {
+        String backupId = request.afterBackupId();
+        List<StoredBackup> backups = context.getCommitted().listBackups().stream()
+                .filter(backup -> !backup.isScheduled()
+                        || request.includesScheduled()
+                        || request.pointIds().contains(backup.label().id()))
+                .toList();
         List<String> backupIds =
                 backups.stream().map(backup -> backup.label().id()).toList();
         return backups.subList(backupId == null ? 0 : backupIds.indexOf(backupId) + 1, backups.size());

@@ -127,11 +127,13 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.snapshotPins = new SnapshotPins(context);
         this.audit = new AuditExport(context, shard.context().audit());
         this.stallDetector = new StallDetector(context, mirror.getSender());
+        this.backups = new GroupBackups(context, mirror);
         this.describer = new GroupDescriber(
                 context,
                 mirror,
                 lag,
                 divergence,
+                backups.getDescriber(),
                 stallDetector,
                 servers,
                 shard.transfers(),
@@ -144,7 +146,6 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 new WriteCredits(context, lag, rateLimiter, shard.context().regionNetwork(), shard.writeMemory());
         this.writer = new DiskWriter(context, lag, cloneRequests, rateLimiter, writeCredits, uncommittedWrites);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
-        this.backups = new GroupBackups(context, mirror);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
         this.changes = new GroupChanges(context, mirror, servers, cloneSource, backups, clientCheck);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
@@ -328,8 +329,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.ListRepairs _ -> respond.accept(new GroupReply.Repairs(log.listRepairs()));
             case GroupRequest.GetQuickStatus _ ->
                 sendDescription(respond, () -> describer.buildStatus(divergence.estimateDivergence()));
-            case GroupRequest.GetDetail detail ->
-                sendDescription(respond, () -> describer.buildDetail(detail.afterBackupId()));
+            case GroupRequest.GetDetail detail -> sendDescription(respond, () -> describer.buildDetail(detail));
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);
             case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
             case GroupRequest.PrioritizeResync priority -> resyncs.setPriority(priority, respond);

@@ -22,11 +22,12 @@ public record Layout(
         @Wire(1) @Stored("spec") GroupSpec spec,
         @Wire(2) @Stored("diskNames") List<String> diskNames,
         @Wire(3) @Stored("lastDeletion") @Nullable Deletion lastDeletion) {
-    /** {@code epoch} is the highest that the deleting region knew, and {@code previousEpoch} that of the deletion before, or 0. */
+    /** {@code epoch} is the highest that the deleting region knew, and {@code previousEpoch} that of the deletion before, or 0. With {@code purgesPoints}, it also deletes the group's scheduled points. */
     public record Deletion(
             @Wire(1) @Stored("previousEpoch") long previousEpoch,
             @Wire(2) @Stored("epoch") long epoch,
-            @Wire(3) @Stored("labels") Map<String, String> labels) {}
+            @Wire(3) @Stored("labels") Map<String, String> labels,
+            @Wire(4) @Stored("purgesPoints") boolean purgesPoints) {}
 
     public Layout(GroupSpec spec, List<String> diskNames) {
         this(spec, diskNames, null);

@@ -6,6 +6,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Lineage;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
@@ -62,6 +63,9 @@ public final class SnapshotChain {
     @Stored("layout")
     private @Nullable Layout layout;
 
+    @Stored("lineage")
+    private @Nullable Lineage lineage;
+
     @Stored("staging")
     private @Nullable Staging staging;
 
@@ -116,6 +120,15 @@ public final class SnapshotChain {
 
     public @Nullable Layout getLayout() {
         return layout;
+    }
+
+    /** Returns null if the head descends from no recovery point. */
+    public @Nullable Lineage getLineage() {
+        return lineage;
+    }
+
+    public void setLineage(@Nullable Lineage newLineage) {
+        lineage = newLineage;
     }
 
     public @Nullable Staging getStaging() {
@@ -182,7 +195,8 @@ public final class SnapshotChain {
 
     /** Makes the head the newest snapshot. Nothing is writable until {@link #openHead}. */
     public void freezeHead(UUID snapshotId, long epoch, long timeMillis) {
-        Snapshot snapshot = new Snapshot(snapshotId, getNewest().snapshot().id(), epoch, timeMillis, layout);
+        Snapshot snapshot =
+                new Snapshot(snapshotId, getNewest().snapshot().id(), epoch, timeMillis, layout, lineage, null);
         Retained retained = new Retained(snapshot, headLayerId, oldestHeadWriteMillis);
         snapshots = Stream.concat(snapshots.stream(), Stream.of(retained)).toList();
         oldestHeadWriteMillis = NEVER;
@@ -229,6 +243,7 @@ public final class SnapshotChain {
         headLayerId = retained.layerId();
         oldestHeadWriteMillis = NEVER;
         layout = retained.snapshot().layout();
+        lineage = retained.snapshot().lineage();
         staging = null;
     }
 
@@ -270,7 +285,7 @@ public final class SnapshotChain {
         editor.writeBlocks(layerId);
         staging = new Staging(delta, layerId, endAddress);
         if (completed != null) {
-            resetTo(new Retained(completed, layerId, NEVER));
+            resetTo(new Retained(completed.withPoint(null), layerId, NEVER));
         }
     }
 }

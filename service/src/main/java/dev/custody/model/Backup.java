@@ -1,6 +1,7 @@
 package dev.custody.model;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param changeList that of this region's copy; null in the labels of releases before 0.3.0
  * @param tracksDeletion whether {@code deletedGroup} is sure to be set; false in the labels of releases before 0.3.0
  * @param fork null unless this region's copy retains the disks at the fork
- * @param retentionMillis that of a recovery point; null if it does not expire
+ * @param retentionMillis that of a recovery point; null if it does not expire. A scheduled point has one only after a request for its deletion
+ * @param lineage null if the backup descends from no recovery point, and is none
+ * @param supersededTimeMillis the time of the next scheduled point, if this is one and has a successor
  */
 public record Backup(
         @Wire(1) @Stored("id") String id,
@@ -47,7 +50,9 @@ public record Backup(
         @Wire(21) @Stored("tracksDeletion") boolean tracksDeletion,
         @Wire(22) @Stored("fork") @Nullable Fork fork,
         @Wire(23) @Stored("retentionMillis") @Nullable Long retentionMillis,
-        @Wire(24) @Stored("holdRecord") HoldRecord holdRecord) {
+        @Wire(24) @Stored("holdRecord") HoldRecord holdRecord,
+        @Wire(31) @Stored("lineage") @Nullable Lineage lineage,
+        @Wire(32) @Stored("supersededTimeMillis") @Nullable Long supersededTimeMillis) {
     public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
 
     /**
@@ -64,7 +69,8 @@ public record Backup(
     /** The group at the fork. {@code diskNames} has its disks by number. */
     public record Fork(
             @Wire(1) @Stored("spec") GroupSpec spec,
-            @Wire(2) @Stored("diskNames") List<String> diskNames) {}
+            @Wire(2) @Stored("diskNames") List<String> diskNames,
+            @Wire(3) @Stored("lineage") @Nullable Lineage lineage) {}
 
     public Backup {
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
@@ -111,7 +117,9 @@ public record Backup(
                 false,
                 null,
                 null,
-                HoldRecord.NONE);
+                HoldRecord.NONE,
+                null,
+                null);
     }
 
     /** How closely a region can list the ranges that the backup has changed, most precise first. None omits one. */
@@ -157,7 +165,11 @@ public record Backup(
         /** A recovery point that an operator has created. */
         @Wire(7)
         @Stored("MANUAL")
-        MANUAL;
+        MANUAL,
+        /** A recovery point that the group's {@link PointSchedule} has created. */
+        @Wire(31)
+        @Stored("SCHEDULE")
+        SCHEDULE;
 
         public boolean isSideOfSplit() {
             return this == STAND_DOWN || this == PEER_BRANCH;
@@ -165,7 +177,7 @@ public record Backup(
 
         /** A recovery point is a snapshot of disks that remain in use. */
         public boolean isRecoveryPoint() {
-            return this == MANUAL;
+            return this == MANUAL || this == SCHEDULE;
         }
     }
 
@@ -205,7 +217,14 @@ public record Backup(
                         tracksDeletion,
                         null,
                         null,
-                        holdRecord);
+                        holdRecord,
+                        fork.lineage(),
+                        null);
+    }
+
+    /** Names the backup as the source of a restore. A recovery point has its time too, because that may have selected it. */
+    public String formatSource() {
+        return cause.isRecoveryPoint() ? id + " of " + Instant.ofEpochMilli(sealTimeMillis) : id;
     }
 
     /** Explains why the copy in {@code regionName} has no {@link #fork}. */
@@ -299,7 +318,39 @@ public record Backup(
                 tracksDeletion,
                 newFork,
                 retentionMillis,
-                newHoldRecord);
+                newHoldRecord,
+                lineage,
+                supersededTimeMillis);
+    }
+
+    public Backup withRetention(@Nullable Long newRetentionMillis, @Nullable Long newSupersededTimeMillis) {
+        return new Backup(
+                id,
+                group,
+                region,
+                epoch,
+                spannedEpochs,
+                forkSnapshot,
+                forkTimeMillis,
+                sealTimeMillis,
+                requestId,
+                operator,
+                spec,
+                divergedBytes,
+                differingBytes,
+                cause,
+                held,
+                replacedBy,
+                lostRanges,
+                hasForkSpec,
+                deletedGroup,
+                changeList,
+                tracksDeletion,
+                fork,
+                newRetentionMillis,
+                holdRecord,
+                lineage,
+                newSupersededTimeMillis);
     }
 
     public Backup withLostRanges(List<LostRange> newLostRanges) {
@@ -309,7 +360,9 @@ public record Backup(
 
     public Backup withSpec(GroupSpec newSpec) {
         // Equal specs share one object.
-        Fork newFork = fork != null && fork.spec().equals(newSpec) ? new Fork(newSpec, fork.diskNames()) : fork;
+        Fork newFork = fork != null && fork.spec().equals(newSpec)
+                ? new Fork(newSpec, fork.diskNames(), fork.lineage())
+                : fork;
         return copyLabel(
                 newSpec,
                 divergedBytes,

@@ -22,10 +22,12 @@ public record GroupSpec(
         @Wire(6) @Stored("servers") List<ServerSpec> servers,
         @Wire(7) @Stored("autoTakeoverMillis") @Nullable Long autoTakeoverMillis,
         @Wire(8) @Stored("splitMirroring") Boolean splitMirroring,
-        @Wire(20) @Stored("limits") @Nullable Limits limits) {
+        @Wire(20) @Stored("limits") @Nullable Limits limits,
+        @Wire(31) @Stored("recoveryPoints") List<PointSchedule> recoveryPoints) {
 
     public GroupSpec {
         splitMirroring = Objects.requireNonNullElse(splitMirroring, true);
+        recoveryPoints = Objects.requireNonNullElse(recoveryPoints, List.of());
     }
 
     public GroupSpec(
@@ -47,7 +49,17 @@ public record GroupSpec(
             List<ServerSpec> servers,
             @Nullable Long autoTakeoverMillis,
             Boolean splitMirroring) {
-        this(name, priority, rpoMillis, rpoPolicy, labels, servers, autoTakeoverMillis, splitMirroring, null);
+        this(
+                name,
+                priority,
+                rpoMillis,
+                rpoPolicy,
+                labels,
+                servers,
+                autoTakeoverMillis,
+                splitMirroring,
+                null,
+                List.of());
     }
 
     /** The requests and bytes per second that all clients together may read and write. Null is unlimited. */
@@ -72,7 +84,31 @@ public record GroupSpec(
 
     /** The result never takes over automatically, because it is a clone or a deleted group. */
     public GroupSpec withServers(String newName, List<ServerSpec> newServers) {
-        return new GroupSpec(newName, priority, rpoMillis, rpoPolicy, labels, newServers, null, splitMirroring, limits);
+        return new GroupSpec(
+                newName,
+                priority,
+                rpoMillis,
+                rpoPolicy,
+                labels,
+                newServers,
+                null,
+                splitMirroring,
+                limits,
+                recoveryPoints);
+    }
+
+    public GroupSpec withRecoveryPoints(List<PointSchedule> schedules) {
+        return new GroupSpec(
+                name,
+                priority,
+                rpoMillis,
+                rpoPolicy,
+                labels,
+                servers,
+                autoTakeoverMillis,
+                splitMirroring,
+                limits,
+                schedules);
     }
 
     /** Only a deleted group has no servers. Its log stays, for its backups and for a later group of the same name. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param localOnly whether a new recovery point is not copied to the peer region
  * @param holdUntilMillis the end of a hold that no request can end earlier
  * @param holdSeconds the same as a duration, which a repeated request leaves unchanged
+ * @param at selects each group's recovery point for a restore or a drill, in place of {@code backupId}
  */
 public record JobTarget(
         @Wire(1) @Stored("backupId") @Nullable String backupId,
@@ -34,12 +35,18 @@ public record JobTarget(
         @Wire(31) @Stored("expireAfterSeconds") @Nullable Long expireAfterSeconds,
         @Wire(32) @Stored("localOnly") boolean localOnly,
         @Wire(33) @Stored("holdUntilMillis") @Nullable Long holdUntilMillis,
-        @Wire(34) @Stored("holdSeconds") @Nullable Long holdSeconds) {
+        @Wire(34) @Stored("holdSeconds") @Nullable Long holdSeconds,
+        @Wire(131) @Stored("at") @Nullable PointTime at) {
+    /** {@code ageMillis} is not null if the client has derived {@code timeMillis} from that age. */
+    public record PointTime(
+            @Wire(1) @Stored("timeMillis") long timeMillis,
+            @Wire(2) @Stored("ageMillis") @Nullable Long ageMillis) {}
+
     public static final JobTarget NONE = new JobTarget(null, null, false);
     public static final JobTarget PURGE = new JobTarget(null, null, false, false, true);
 
     public static final JobTarget ALL_COPIES =
-            new JobTarget(null, null, false, false, false, true, null, false, false, null, false, null, null);
+            new JobTarget(null, null, false, false, false, true, null, false, false, null, false, null, null, null);
 
     public JobTarget(
             @Nullable String backupId,
@@ -59,6 +66,7 @@ public record JobTarget(
                 false,
                 null,
                 false,
+                null,
                 null,
                 null);
     }
@@ -81,7 +89,31 @@ public record JobTarget(
                 expireAfterSeconds,
                 localOnly,
                 holdUntilMillis,
-                holdSeconds);
+                holdSeconds,
+                at);
+    }
+
+    public JobTarget withPointTime(@Nullable PointTime newAt) {
+        return new JobTarget(
+                backupId,
+                newGroup,
+                startServers,
+                requirePeerCopy,
+                purge,
+                allCopies,
+                restoreRequestId,
+                backupInPeer,
+                allowUnreachablePeer,
+                expireAfterSeconds,
+                localOnly,
+                holdUntilMillis,
+                holdSeconds,
+                newAt);
+    }
+
+    /** Returns the part that a retry must repeat. One that gives the same age keeps the time of the first submission. */
+    public JobTarget omitDerivedTime() {
+        return at == null || at.ageMillis() == null ? this : withPointTime(new PointTime(0, at.ageMillis()));
     }
 
     public JobTarget withUnreachablePeerAllowed(boolean allowed) {
@@ -98,16 +130,31 @@ public record JobTarget(
                 expireAfterSeconds,
                 localOnly,
                 holdUntilMillis,
-                holdSeconds);
+                holdSeconds,
+                at);
     }
 
     public static JobTarget selectBackupForRestore(String backupId, String restoreRequestId) {
         return new JobTarget(
-                backupId, null, false, false, false, false, restoreRequestId, false, false, null, false, null, null);
+                backupId,
+                null,
+                false,
+                false,
+                false,
+                false,
+                restoreRequestId,
+                false,
+                false,
+                null,
+                false,
+                null,
+                null,
+                null);
     }
 
     public static JobTarget selectBackupInPeer(String backupId) {
-        return new JobTarget(backupId, null, false, false, false, false, null, true, false, null, false, null, null);
+        return new JobTarget(
+                backupId, null, false, false, false, false, null, true, false, null, false, null, null, null);
     }
 
     public static JobTarget describeHold(
@@ -125,7 +172,8 @@ public record JobTarget(
                 null,
                 false,
                 holdUntilMillis,
-                holdSeconds);
+                holdSeconds,
+                null);
     }
 
     /** Returns null for a hold without an end. */
@@ -146,6 +194,7 @@ public record JobTarget(
                 false,
                 retention == null ? null : retention.toSeconds(),
                 localOnly,
+                null,
                 null,
                 null);
     }

@@ -95,6 +95,12 @@ public enum RefusalReason {
     @Wire(26)
     @Stored("BLOCKS_LOST")
     BLOCKS_LOST,
+    @Wire(131)
+    @Stored("NO_RECOVERY_POINT")
+    NO_RECOVERY_POINT,
+    @Wire(132)
+    @Stored("AMBIGUOUS_RECOVERY_POINT")
+    AMBIGUOUS_RECOVERY_POINT,
     @Wire(40)
     @Stored("COPY_IN_PROGRESS")
     COPY_IN_PROGRESS,

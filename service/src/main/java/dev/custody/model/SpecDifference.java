@@ -49,7 +49,8 @@ public record SpecDifference(
                         var servers,
                         var autoTakeoverMillis,
                         var splitMirroring,
-                        var limits))) {
+                        var limits,
+                        var recoveryPoints))) {
             return Map.of();
         }
         Map<String, String> values = new LinkedHashMap<>();
@@ -66,6 +67,9 @@ public record SpecDifference(
         }
         if (limits != null && limits.bandwidthBytes() != null) {
             values.put("limits.bandwidth", Units.formatExactBytes(limits.bandwidthBytes()));
+        }
+        if (!recoveryPoints.isEmpty()) {
+            values.put("recovery_points", PointSchedule.formatSchedules(recoveryPoints));
         }
         labels.forEach((label, value) -> values.put("labels." + label, value));
         values.put("servers", servers.stream().map(ServerSpec::name).collect(Collectors.joining(", ")));

@@ -481,6 +481,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/CreatedBy'
         - $ref: '#/components/parameters/Empty'
+        - $ref: '#/components/parameters/Cause'
       responses:
         '200':
           description: OK
@@ -493,6 +494,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/CreatedBy'
         - $ref: '#/components/parameters/Empty'
+        - $ref: '#/components/parameters/Cause'
         - $ref: '#/components/parameters/IgnoreMissing'
       requestBody:
         required: true
@@ -570,6 +572,7 @@ components:
       description: Sends a frame of type 5 for each lost block. Otherwise the first one ends the stream with an error
       schema: {type: boolean}
     CreatedBy: {name: created_by, in: query, description: Only the backups that this request ID made, schema: {type: string}}
+    Cause: {name: cause, in: query, description: Only the backups of this cause. Scheduled points need it, schema: {type: string}}
     Empty: {name: empty, in: query, description: Only the backups that equal their fork, schema: {type: boolean}}
     BackupId: {name: id, in: path, required: true, schema: {type: string}}
     DiskName: {name: disk, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
@@ -688,7 +691,7 @@ components:
              stand_down_in_progress, invalid_spec_change, unknown_driver, server_cannot_start, group_is_drill, servers_not_running,
              not_standby, split_brain_risk, group_exists,
              restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending,
-             no_peer_copy, limit_exceeded, blocks_lost, copy_in_progress, clients_attached]
+             no_peer_copy, limit_exceeded, blocks_lost, no_recovery_point, ambiguous_recovery_point, copy_in_progress, clients_attached]
     JobAction:
       type: string
       enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, clear_attachments, delete_group, start_drill,
@@ -741,6 +744,18 @@ components:
           format: int64
         hold_seconds:
           description: Like hold_until_millis, as a duration from the request
+          type: [integer, 'null']
+          format: int64
+        at: {oneOf: [{$ref: '#/components/schemas/JobTarget.PointTime'}, {type: 'null'}]}
+    JobTarget.PointTime:
+      description: Makes a restore or start_drill use each group's newest recovery point at or before a time, in place of backup_id
+      type: object
+      additionalProperties: false
+      required: [time_millis]
+      properties:
+        time_millis: {type: integer, format: int64}
+        age_millis:
+          description: The age from which time_millis was derived. A retry with the same age keeps the first submission's time
           type: [integer, 'null']
           format: int64
     ApiError:
@@ -829,7 +844,10 @@ components:
         fork_snapshot: {type: string, format: uuid}
         fork_time_millis: {type: integer, format: int64}
         seal_time_millis: {type: integer, format: int64}
-        diverged_bytes: {type: integer, format: int64}
+        diverged_bytes:
+          description: For a recovery point, an upper bound on the changes since the previous one that this region stores
+          type: integer
+          format: int64
         differing_bytes:
           description: Null until compared with the fork
           type: [integer, 'null']
@@ -837,7 +855,7 @@ components:
         request_id: {type: string}
         operator: {type: string}
         spec: {$ref: '#/components/schemas/GroupSpec'}
-        cause: {type: string, enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, fork]}
+        cause: {type: string, enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, schedule, fork]}
         held: {type: boolean}
         stored_in:
           description: The region that holds this backup or copy
@@ -948,6 +966,7 @@ components:
           description: Whether each side of a split, and each stand-down's backup, is also stored in the other region; default true
           type: boolean
         limits: {oneOf: [{$ref: '#/components/schemas/GroupFile.Limits'}, {type: 'null'}]}
+        recovery_points: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/GroupFile.Schedule'}}
     GroupFile.Limits:
       description: What all clients of the group together may read and write per second; default unlimited
       type: object
@@ -956,6 +975,15 @@ components:
         iops: {type: [integer, 'null'], format: int64, minimum: 1}
         bandwidth: {type: string, description: A size of at least 1MB}
         bandwidth_bytes: {type: [integer, 'null'], format: int64, description: In place of bandwidth}
+    GroupFile.Schedule:
+      description: Retains one recovery point of each period; default none
+      type: object
+      additionalProperties: false
+      properties:
+        every: {type: string, description: A duration of at least 5s}
+        keep: {type: string, description: A duration of at least every}
+        every_millis: {type: integer, format: int64, description: In place of every}
+        keep_millis: {type: integer, format: int64, description: In place of keep}
     GroupFile.Server:
       type: object
       additionalProperties: false
@@ -1066,6 +1094,7 @@ components:
           description: Null if there has been no write since the group was created or the region was last standby
           type: [integer, 'null']
           format: int64
+        recovery_points: {oneOf: [{$ref: '#/components/schemas/RecoveryPointStatus'}, {type: 'null'}]}
         peer_branch: {oneOf: [{$ref: '#/components/schemas/PeerBranchStatus'}, {type: 'null'}]}
         stored_bytes:
           description: An estimate of the blocks in one replica, with backups and overwritten blocks that are not yet freed
@@ -1215,6 +1244,10 @@ components:
           type: object
           additionalProperties: {type: string}
         empty: {type: boolean, description: Only the backups that equal their fork in disks and spec}
+        cause:
+          description: Only the backups of this cause. Without it, scheduled points match only by ID
+          type: string
+          enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, schedule]
         confirmed_ids:
           description: If not null, a new job acts on exactly these backups, and any other match fails unchanged
           type: [array, 'null']
@@ -1592,11 +1625,26 @@ components:
         auto_takeover_millis: {type: [integer, 'null'], format: int64}
         split_mirroring: {type: boolean}
         limits: {oneOf: [{$ref: '#/components/schemas/GroupSpec.Limits'}, {type: 'null'}]}
+        recovery_points: {type: array, items: {$ref: '#/components/schemas/PointSchedule'}}
     GroupSpec.Limits:
       type: object
       properties:
         iops: {type: [integer, 'null'], format: int64}
         bandwidth_bytes: {type: [integer, 'null'], format: int64}
+    PointSchedule:
+      type: object
+      properties:
+        every_millis: {type: integer, format: int64}
+        keep_millis: {type: integer, format: int64}
+    RecoveryPointStatus:
+      description: The scheduled points that the region stores of a group
+      type: object
+      properties:
+        count: {type: integer}
+        oldest_time_millis: {type: [integer, 'null'], format: int64, description: Among the points from which the disks descend}
+        newest_time_millis: {type: [integer, 'null'], format: int64}
+        uncopied_count: {type: integer, description: The points that wait for their copy to the peer region}
+        condition: {type: string, enum: [ok, thinned, limit_exceeded, refusing_writes]}
     ServerSpec:
       type: object
       properties:

@@ -136,7 +136,8 @@ final class FakeRegion implements Region, GroupClient {
                 1,
                 null,
                 0,
-                group.nextDeltaBytes);
+                group.nextDeltaBytes,
+                null);
     }
 
     /** Each page holds one backup. */

@@ -285,7 +285,8 @@ public final class InMemoryGroup {
                 1,
                 null,
                 0,
-                0);
+                0,
+                null);
         return new GroupReply.Detail(
                 status, spec, List.of(), List.of(), List.of(backup), false, Map.of(), 0, List.of());
     }

@@ -104,6 +104,7 @@ final class BackupCatalog {
                         .withDeletedGroup(null)
                         .withChangeList(null)
                         .withFork(null)
+                        .withRetention(label.cause() == Backup.Cause.SCHEDULE ? null : label.retentionMillis(), null)
                         .withHolds(false, HoldRecord.NONE),
                 version);
         String ownerId = Names.removeForkSuffix(label.id());

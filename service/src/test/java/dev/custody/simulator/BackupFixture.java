@@ -18,7 +18,6 @@ import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.transport.Message;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -74,12 +73,7 @@ final class BackupFixture {
     }
 
     void changeClocks(Consumer<SimulatedEventLoop> change) {
-        for (Site site : List.of(north, south)) {
-            site.region()
-                    .listNodes()
-                    .forEach(node -> change.accept(node.getProcess().loop()));
-        }
-        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.changeClocks(change);
     }
 
     /** Returns whether {@code action} needs force, because the clients of these tests stay attached. */

@@ -154,7 +154,8 @@ final class FairShareTest {
                 pair.north.awaitDetail(writer.groupName).spec().servers(),
                 null,
                 true,
-                new GroupSpec.Limits(iops, bandwidthBytes));
+                new GroupSpec.Limits(iops, bandwidthBytes),
+                List.of());
         pair.north.awaitReply(writer.groupName, new GroupRequest.ApplySpec(spec, false));
         writer.readGateway = primary;
 

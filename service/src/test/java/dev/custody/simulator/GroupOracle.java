@@ -43,6 +43,10 @@ final class GroupOracle {
         return initialVersion;
     }
 
+    int countVersions() {
+        return versionsByImage.size();
+    }
+
     long getRpoMillis() {
         return rpoMillis;
     }

@@ -14,6 +14,7 @@ import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,16 @@ final class PairFixture {
         awaitMirrored();
         north.awaitFullReplication();
         south.awaitFullReplication();
+    }
+
+    /** Changes the clocks of all nodes, and lets the primaries react. */
+    void changeClocks(Consumer<SimulatedEventLoop> change) {
+        for (Site site : List.of(north, south)) {
+            site.region()
+                    .listNodes()
+                    .forEach(node -> change.accept(node.getProcess().loop()));
+        }
+        scheduler.runFor(Duration.ofSeconds(10));
     }
 
     void cutLink() {

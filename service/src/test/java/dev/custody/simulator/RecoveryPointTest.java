@@ -5,7 +5,7 @@ import static dev.custody.simulator.BackupFixture.findLabel;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.custody.group.primary.StateLimits;
+import dev.custody.group.state.RecoveryPoints;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.RefusalReason;
@@ -69,7 +69,7 @@ class RecoveryPointTest {
     void refusesOnlyFurtherPointsAtTheirLimit() {
         JobTarget localPoint = JobTarget.describeRecoveryPoint(null, true);
         String pointId = null;
-        for (int index = 0; index < StateLimits.MAX_RECOVERY_POINT_COUNT; index++) {
+        for (int index = 0; index < RecoveryPoints.MAX_MANUAL_COUNT; index++) {
             pointId = completeJob(active, JobAction.CREATE_BACKUP, localPoint).backupId();
         }
 

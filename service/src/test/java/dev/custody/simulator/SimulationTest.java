@@ -47,6 +47,11 @@ class SimulationTest {
     }
 
     @Test
+    void keepsScheduledPointsUnderFaults() {
+        runSeeds(ScheduledPointSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
+    }
+
+    @Test
     void keepsOneWriterPerDiskThroughServerMoves() {
         runSeeds(ServerMoveSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
     }

@@ -26,12 +26,14 @@ import dev.custody.api.model.PinnedSnapshot;
 import dev.custody.api.model.RangeDigest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
+import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import dev.custody.security.NbdUrls;
 import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -181,12 +183,14 @@ public final class ApiClient {
 
     /** Omits the groups that this region does not know. */
     public BackupList queryBackups(GroupSelection selection) {
-        return queryBackups(selection, null, false);
+        return queryBackups(selection, null, false, null);
     }
 
-    public BackupList queryBackups(GroupSelection selection, @Nullable String createdBy, boolean onlyEmpty) {
+    public BackupList queryBackups(
+            GroupSelection selection, @Nullable String createdBy, boolean onlyEmpty, Backup.@Nullable Cause cause) {
         return sendRequest(
                 "/v1/backups/query?ignore_missing=true" + (onlyEmpty ? "&empty=true" : "")
+                        + (cause == null ? "" : "&cause=" + cause.name().toLowerCase(Locale.ROOT))
                         + (createdBy == null ? "" : "&created_by=" + Names.checkId("request", createdBy)),
                 selection,
                 BackupList.class);

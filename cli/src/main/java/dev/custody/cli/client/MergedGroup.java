@@ -5,6 +5,7 @@ import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import dev.custody.model.SuspensionReason;
@@ -56,7 +57,8 @@ public record MergedGroup(
             @Nullable Double peerBranchAgeSeconds,
             @Nullable PeerBranchStatus peerBranch,
             long storedBytes,
-            boolean deleted) {
+            boolean deleted,
+            @Nullable RecoveryPointStatus recoveryPoints) {
         /** Returns the data that this side would have yet to send if it survived. */
         public long countUnsentBytes() {
             return peerBranch == null ? divergedDataBytes : peerBranch.remainingBytes();
@@ -178,6 +180,7 @@ public record MergedGroup(
                 status.peerBranch() == null ? null : status.peerBranch().ageSeconds(),
                 status.peerBranch(),
                 status.storedBytes(),
-                Boolean.TRUE.equals(status.deleted()));
+                Boolean.TRUE.equals(status.deleted()),
+                status.recoveryPoints());
     }
 }

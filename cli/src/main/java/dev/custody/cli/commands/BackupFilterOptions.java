@@ -19,8 +19,20 @@ final class BackupFilterOptions {
     @Option(names = "--empty", description = "Select the backups that equal their fork, in disks and spec.")
     private boolean empty;
 
+    @Option(
+            names = "--cause",
+            paramLabel = "CAUSE",
+            description =
+                    "Select the backups of one cause, such as stand_down, manual or schedule. Scheduled points need it, or their IDs.")
+    private @Nullable String cause;
+
     BackupSelection createSelection(Collection<String> ids, Map<String, String> selector) {
         return new BackupSelection(
-                new TreeSet<>(ids), createdBy == null ? null : Names.checkId("request", createdBy), selector, empty);
+                new TreeSet<>(ids),
+                createdBy == null ? null : Names.checkId("request", createdBy),
+                selector,
+                empty,
+                cause == null ? null : BackupSelection.parseCause(cause),
+                null);
     }
 }

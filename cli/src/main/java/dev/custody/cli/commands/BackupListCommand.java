@@ -13,6 +13,7 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.model.NameLists;
 import dev.custody.model.Names;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -111,7 +112,10 @@ final class BackupListCommand extends ClusterCommand {
                     label.epoch(),
                     formatBytes(label.divergedBytes()),
                     formatBytes(label.differingBytes()),
-                    Formats.formatTime(label.sealTimeMillis()),
+                    // A truncated time would make --at select the previous point.
+                    label.cause().isRecoveryPoint()
+                            ? Instant.ofEpochMilli(label.sealTimeMillis())
+                            : Formats.formatTime(label.sealTimeMillis()),
                     backup.formatCopies());
         }
         return table.formatRows();

@@ -17,13 +17,9 @@ import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,20 +30,8 @@ final class BackupRestoreCommand extends BackupJobCommand {
     @Parameters(paramLabel = "ID", description = "The backup's ID.")
     private String backupId;
 
-    @ArgGroup(multiplicity = "1")
-    private Destination destination = new Destination();
-
-    @Option(
-            names = "--start-servers",
-            description =
-                    "With --as-group: keep the servers' drivers, so that a second set starts beside the original's.")
-    private boolean startServers;
-
-    @Option(
-            names = "--force",
-            description =
-                    "Restore although unmanaged NBD clients are attached or could reconnect, or a node does not answer.")
-    private boolean force;
+    @Mixin
+    private RestoreOptions options;
 
     @Option(
             names = "--fork",
@@ -57,20 +41,6 @@ final class BackupRestoreCommand extends BackupJobCommand {
 
     @Mixin
     private RegionFilter regionFilter;
-
-    static final class Destination {
-        @Option(
-                names = "--as-group",
-                paramLabel = "NAME",
-                description = "Create this group, writable at once, in a region that stores the backup.")
-        @Nullable
-        String newGroup;
-
-        @Option(
-                names = "--in-place",
-                description = "Stop the group's servers, back up its disks, replace them, and start the servers again.")
-        boolean inPlace;
-    }
 
     /** A restore needs only a region that stores the backup. */
     @Override
@@ -90,32 +60,26 @@ final class BackupRestoreCommand extends BackupJobCommand {
             // A repeated request gets its result even if the backup has been deleted since.
             backupId = findRegionOfRequest(candidates).isPresent()
                     ? Names.formatForkId(backupId)
-                    : (destination.inPlace ? cluster : candidates)
+                    : (options.isInPlace() ? cluster : candidates)
                             .getFork(backupId)
                             .id();
         }
-        if (!destination.inPlace) {
+        if (!options.isInPlace()) {
             JobRunner.Order order = createOrder(
                     JobAction.RESTORE_AS_GROUP,
                     GroupSelection.selectNames(List.of(getGroupName())),
-                    force,
-                    new JobTarget(backupId, destination.newGroup, startServers));
+                    options.force,
+                    options.createTarget().withBackup(backupId));
             ApiClient holder = chooseRegion(candidates, () -> findBestHolder(candidates));
-            if (holder.findJob(order.requestId())
-                    .filter(job -> job.state() == JobState.DONE)
-                    .isEmpty()) {
-                checkNameFreeInPeer(cluster, holder);
-            }
+            options.checkNameFreeInPeer(cluster, holder, order.requestId());
             return runRestore(holder, order);
         }
-        if (startServers) {
-            throw new CommandException(ExitCode.USAGE, "--start-servers applies only to --as-group");
-        }
+
         JobRunner.Order order = createOrder(
                 JobAction.RESTORE_IN_PLACE,
                 GroupSelection.selectNames(List.of(getGroupName())),
-                force,
-                JobTarget.selectBackup(backupId).withUnreachablePeerAllowed(regionFilter.isRegionChosen()));
+                options.force,
+                options.createTarget().withBackup(backupId).withUnreachablePeerAllowed(regionFilter.isRegionChosen()));
         Optional<ApiClient> earlierRegion = findRegionOfRequest(candidates);
         if (earlierRegion.isPresent()) {
             return repeatRestore(candidates, earlierRegion.get(), order);
@@ -139,18 +103,6 @@ final class BackupRestoreCommand extends BackupJobCommand {
                             side.checkUnchanged(candidates);
                             return restore.getAsInt();
                         }));
-    }
-
-    /** {@code holder} cannot learn during a cut that the other region has created the new group's name. */
-    private void checkNameFreeInPeer(ClusterClient cluster, ApiClient holder) {
-        String name = Names.checkNewGroupName(Objects.requireNonNull(destination.newGroup));
-        Set<String> regionNames = RestoreSide.readStatuses(cluster, name).keySet();
-        if (!regionNames.isEmpty() && !regionNames.contains(holder.getRegionName())) {
-            throw new CommandException(
-                    ExitCode.REFUSED,
-                    "refused (group_exists): group %s exists in %s. Next: choose another name"
-                            .formatted(name, regionNames.iterator().next()));
-        }
     }
 
     /** A job that has ended without a restore can start a new attempt, which needs the same check as the first. */
@@ -193,7 +145,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
                         order.requestId(),
                         order.action(),
                         order.groups(),
-                        force,
+                        options.force,
                         true,
                         JobTarget.selectBackupInPeer(backupId)));
         if (new JobReport(preview).computeExitCode() != ExitCode.DONE) {

@@ -46,7 +46,7 @@ final class BackupSelectionOptions {
         BackupSelection selection = createSelection();
         if (!selection.hasCriteria()) {
             throw new CommandException(
-                    ExitCode.USAGE, "no backups are selected: give IDs, --created-by, --selector or --empty");
+                    ExitCode.USAGE, "no backups are selected: give IDs, --created-by, --cause, --selector or --empty");
         }
         return selection;
     }

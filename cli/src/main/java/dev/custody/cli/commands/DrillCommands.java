@@ -29,6 +29,13 @@ final class DrillCommands implements Interruptible {
         @Option(names = "--force", description = "Start although a client of an earlier drill could write stale data.")
         private boolean force;
 
+        @Option(
+                names = "--at",
+                paramLabel = "TIME",
+                converter = PointTimeConverter.class,
+                description = PointTimeConverter.DESCRIPTION)
+        private JobTarget.@Nullable PointTime at;
+
         @Override
         boolean isForced() {
             return force;
@@ -37,7 +44,11 @@ final class DrillCommands implements Interruptible {
         @Override
         int runCommand(ClusterClient cluster) {
             return runInBothRegions(
-                    cluster, JobAction.START_DRILL, new JobTarget(null, null, startServers), "standby", null);
+                    cluster,
+                    JobAction.START_DRILL,
+                    new JobTarget(null, null, startServers).withPointTime(at),
+                    "standby",
+                    null);
         }
     }
 

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             GroupRebuildCommand.class,
             GroupWaitCommand.class,
             GroupRecoverCommand.class,
+            GroupRestoreCommand.class,
             GroupDeleteCommand.class
         })
 final class GroupCommands implements Interruptible {}

@@ -18,6 +18,8 @@ import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.PeerBranchStatus;
+import dev.custody.model.PointSchedule;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Units;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -121,6 +124,9 @@ final class GroupShowCommand extends ClusterCommand {
                 summary.addRow(
                         "Bandwidth limit", Units.formatBytes(spec.limits().bandwidthBytes()) + "/s");
             }
+            if (!spec.recoveryPoints().isEmpty()) {
+                summary.addRow("Recovery points", PointSchedule.formatSchedules(spec.recoveryPoints()));
+            }
             summary.addRow("RPO", formatSeconds(spec.rpoMillis() / 1000.0) + ", " + formatEnum(spec.rpoPolicy()))
                     .addRow("Split mirroring", spec.splitMirroring() ? "on" : "off")
                     .addRow("Priority", spec.priority())
@@ -167,6 +173,19 @@ final class GroupShowCommand extends ClusterCommand {
         addBranchRow(table, "Oldest unsent write", details, branch -> formatSeconds(branch.ageSeconds()));
         addStatusRow(table, "Fork snapshot", details, GroupView.Status::forkSnapshot);
         addStatusRow(table, "Running servers", details, status -> formatList(status.runningServers()));
+        addPointRow(
+                table, "Scheduled points", details, points -> points.count() + ", " + formatEnum(points.condition()));
+        addPointRow(
+                table,
+                "Oldest point",
+                details,
+                points -> points.oldestTimeMillis() == null ? "-" : Formats.formatTime(points.oldestTimeMillis()));
+        addPointRow(
+                table,
+                "Newest point",
+                details,
+                points -> points.newestTimeMillis() == null ? "-" : Formats.formatTime(points.newestTimeMillis()));
+        addPointRow(table, "Points not yet copied", details, points -> Integer.toString(points.uncopiedCount()));
         addStatusRow(table, "Stored per replica", details, status -> formatBytes(status.storedBytes()));
         details.values().stream()
                 .flatMap(detail -> detail.backups().stream())
@@ -204,14 +223,33 @@ final class GroupShowCommand extends ClusterCommand {
     /** Adds no row unless the group is split. */
     private static void addBranchRow(
             Table table, String title, Map<String, GroupDetail> details, Function<PeerBranchStatus, String> getCell) {
+        addOptionalRow(table, title, details, GroupView.Status::peerBranch, getCell);
+    }
+
+    private static void addPointRow(
+            Table table,
+            String title,
+            Map<String, GroupDetail> details,
+            Function<RecoveryPointStatus, String> getCell) {
+        addOptionalRow(table, title, details, GroupView.Status::recoveryPoints, getCell);
+    }
+
+    private static <T> void addOptionalRow(
+            Table table,
+            String title,
+            Map<String, GroupDetail> details,
+            Function<GroupView.Status, @Nullable T> findPart,
+            Function<T, String> getCell) {
         if (details.values().stream()
                 .map(detail -> detail.group().status())
-                .anyMatch(status -> status != null && status.peerBranch() != null)) {
+                .anyMatch(status -> status != null && findPart.apply(status) != null)) {
             addStatusRow(
                     table,
                     title,
                     details,
-                    status -> status.peerBranch() == null ? null : getCell.apply(status.peerBranch()));
+                    status -> Optional.ofNullable(findPart.apply(status))
+                            .map(getCell)
+                            .orElse(null));
         }
     }
 

@@ -11,6 +11,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.NameLists;
 import dev.custody.model.Names;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,7 @@ abstract class RoleJobCommand extends JobCommand {
                                                     " or ", previews.responses().keySet()))
                             + order.groups().formatSelectorHint());
         }
+        reviewPreviews(previews.responses().values());
         return runJobs(
                 previews.responses().keySet().stream().map(cluster::getRegion).toList(),
                 confirmationVerb == null
@@ -74,6 +76,9 @@ abstract class RoleJobCommand extends JobCommand {
                                 "%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames))),
                 FollowUp.NONE);
     }
+
+    /** Receives each region's dry run before the confirmation, and may throw. */
+    void reviewPreviews(Collection<JobView> previews) {}
 
     boolean isForced() {
         return false;

@@ -31,6 +31,7 @@ final class StatusCommand extends ClusterCommand {
             List<String> pacedGroups,
             Map<String, List<String>> suspendedGroups,
             List<String> groupsWithStaleClients,
+            Map<String, List<String>> groupsLackingPoints,
             List<SplitSummary> splitSides,
             Map<String, Long> storedBytes) {}
 
@@ -59,6 +60,7 @@ final class StatusCommand extends ClusterCommand {
                         WriteRestrictionReport.listNames(groups, WriteRestriction.PACED),
                         WriteRestrictionReport.mapSuspendedNames(groups),
                         ClientEntryReport.listStaleGroupNames(groups),
+                        RecoveryPointReport.mapDegradedNames(groups),
                         splitSides,
                         storedBytes),
                 () -> "%s%n%s%n%s"
@@ -71,6 +73,7 @@ final class StatusCommand extends ClusterCommand {
                                         + WriteRestrictionReport.formatSuspensions(groups)
                                         + WriteRestrictionReport.formatLines(groups)
                                         + ClientEntryReport.formatSummary(groups)
+                                        + RecoveryPointReport.formatLines(groups)
                                         + ServerProblem.formatProblems(serverProblems),
                                 suggestNextStep(statuses, groups)));
         return ExitCode.DONE;

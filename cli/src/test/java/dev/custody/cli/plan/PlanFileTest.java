@@ -190,7 +190,8 @@ final class PlanFileTest {
                 1_000L,
                 null,
                 0,
-                false);
+                false,
+                null);
     }
 
     private static String mapLines(String text, UnaryOperator<String> change) {

@@ -216,6 +216,23 @@ tests:
           - exp_labels: {severity: warning, job: custody, instance: "a:7100"}
             exp_annotations: {summary: "a:7100 does not answer or is not ready"}
 
+  - name: thinned recovery points
+    interval: 1m
+    input_series:
+      - series: 'custody_recovery_point_groups{region="north", node="north-1", condition="ok"}'
+        values: 5 3
+      - series: 'custody_recovery_point_groups{region="north", node="north-1", condition="thinned"}'
+        values: 0 2
+    alert_rule_test:
+      - {alertname: CustodyRecoveryPointsDegraded, eval_time: 0m, exp_alerts: []}
+      - alertname: CustodyRecoveryPointsDegraded
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north, condition: thinned}
+            exp_annotations:
+              summary: "2 groups in north lack scheduled recovery points (thinned)"
+              description: "`custody status` names them, and `custody group show` gives the history that remains."
+
   - name: stalled commits and transfers
     interval: 1m
     input_series:

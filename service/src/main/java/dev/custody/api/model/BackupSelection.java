@@ -3,9 +3,12 @@ package dev.custody.api.model;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param createdBy the request ID of the resync, plan, restore or deletion that made them
  * @param selector labels that their group has now, or had when it was deleted
  * @param empty only backups that equal their fork, in their disks and their spec
+ * @param cause only backups of this cause. Without it, scheduled points match only by ID
  * @param confirmedIds if not null, a new job acts on exactly these backups, and any other match fails unchanged. A
  *     retry need not repeat them
  */
@@ -25,9 +29,10 @@ public record BackupSelection(
         @Nullable String createdBy,
         Map<String, String> selector,
         boolean empty,
+        @JsonInclude(JsonInclude.Include.NON_NULL) Backup.@Nullable Cause cause,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Set<String> confirmedIds) {
     public BackupSelection(Set<String> ids, @Nullable String createdBy, Map<String, String> selector, boolean empty) {
-        this(ids, createdBy, selector, empty, null);
+        this(ids, createdBy, selector, empty, null, null);
     }
 
     public BackupSelection {
@@ -40,7 +45,18 @@ public record BackupSelection(
     }
 
     public BackupSelection withConfirmedIds(Collection<String> backupIds) {
-        return new BackupSelection(ids, createdBy, selector, empty, new TreeSet<>(backupIds));
+        return new BackupSelection(ids, createdBy, selector, empty, cause, new TreeSet<>(backupIds));
+    }
+
+    /** Throws {@link IllegalArgumentException} unless {@code text} is the cause of a backup that can be listed. */
+    public static Backup.Cause parseCause(String text) {
+        List<Backup.Cause> causes =
+                List.copyOf(EnumSet.complementOf(EnumSet.of(Backup.Cause.DRILL, Backup.Cause.FORK)));
+        return causes.stream()
+                .filter(cause -> cause.name().equalsIgnoreCase(text.replace('-', '_')))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("cause \"%s\" is unknown, expected one of %s"
+                        .formatted(text, causes.toString().toLowerCase(Locale.ROOT))));
     }
 
     public boolean hasCriteria() {
@@ -48,7 +64,7 @@ public record BackupSelection(
     }
 
     public boolean hasFilter() {
-        return createdBy != null || !selector.isEmpty() || empty;
+        return createdBy != null || !selector.isEmpty() || empty || cause != null;
     }
 
     /** Returns the groups that can have such backups. Throws {@link IllegalArgumentException} for a malformed ID. */
@@ -62,6 +78,7 @@ public record BackupSelection(
         return (ids.isEmpty() || ids.contains(backup.id()))
                 && (createdBy == null || createdBy.equals(backup.requestId()))
                 && (!empty || backup.empty())
+                && (cause == null ? backup.cause() != Backup.Cause.SCHEDULE || !ids.isEmpty() : cause == backup.cause())
                 && backup.groupLabels().entrySet().containsAll(selector.entrySet());
     }
 

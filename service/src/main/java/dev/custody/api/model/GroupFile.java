@@ -28,7 +28,8 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable Long rpoMillis,
             @Nullable Long autoTakeoverMillis,
             @Nullable Boolean splitMirroring,
-            @Nullable Limits limits) {
+            @Nullable Limits limits,
+            @Nullable List<Schedule> recoveryPoints) {
         public Group(
                 @Nullable String name,
                 @Nullable String activeRegion,
@@ -37,7 +38,7 @@ public record GroupFile(@Nullable List<Group> groups) {
                 GroupSpec.@Nullable RpoPolicy rpoPolicy,
                 @Nullable Map<String, String> labels,
                 @Nullable List<Server> servers) {
-            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null, null, null, null, null);
+            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null, null, null, null, null, null);
         }
     }
 
@@ -47,6 +48,14 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable Long iops,
             @Nullable String bandwidth,
             @Nullable Long bandwidthBytes) {}
+
+    /** {@code every} and {@code keep} are durations such as {@code 1h}. They can be given in milliseconds instead. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Schedule(
+            @Nullable String every,
+            @Nullable String keep,
+            @Nullable Long everyMillis,
+            @Nullable Long keepMillis) {}
 
     /** {@code hosts} names the node that runs the server, by region. */
     @JsonInclude(JsonInclude.Include.NON_NULL)

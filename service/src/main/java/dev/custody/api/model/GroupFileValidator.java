@@ -6,12 +6,14 @@ import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
+import dev.custody.model.PointSchedule;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Units;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,9 @@ public final class GroupFileValidator {
     /** The largest request then delays the next one by about 30 s. */
     private static final String MIN_BANDWIDTH = "1MB";
 
+    private static final int MAX_SCHEDULE_COUNT = 8;
+    private static final Duration MIN_POINT_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration MAX_POINT_RETENTION = Duration.ofDays(3_650);
     private static final Duration MIN_RPO = Duration.ofSeconds(1);
     private static final Duration MAX_DURATION = Duration.ofHours(24);
 
@@ -81,7 +86,10 @@ public final class GroupFileValidator {
                         ? null
                         : addLocation("auto_takeover", () -> parseMillis(autoTakeover, MIN_AUTO_TAKEOVER)),
                 requireNonNullElse(group.splitMirroring(), true),
-                group.limits() == null ? null : convertLimits(group.limits()));
+                group.limits() == null ? null : convertLimits(group.limits()),
+                addLocation(
+                        "recovery_points",
+                        () -> convertSchedules(requireNonNullElse(group.recoveryPoints(), List.of()))));
         checkGroupTotals(spec);
         return new ValidGroup(spec, activeRegion);
     }
@@ -96,6 +104,52 @@ public final class GroupFileValidator {
         Long bandwidthBytes =
                 bandwidth == null ? null : addLocation("limits.bandwidth", () -> parseBandwidth(bandwidth));
         return iops == null && bandwidthBytes == null ? null : new GroupSpec.Limits(iops, bandwidthBytes);
+    }
+
+    private static List<PointSchedule> convertSchedules(List<GroupFile.Schedule> entries) {
+        checkArgument(
+                entries.size() <= MAX_SCHEDULE_COUNT,
+                "%d entries exceed the limit of %d",
+                entries.size(),
+                MAX_SCHEDULE_COUNT);
+        List<PointSchedule> schedules = entries.stream()
+                .map(GroupFileValidator::convertSchedule)
+                .sorted(Comparator.comparingLong(PointSchedule::everyMillis))
+                .toList();
+        checkArgument(
+                schedules.stream().map(PointSchedule::everyMillis).distinct().count() == schedules.size(),
+                "two entries have the same value of every");
+        long pointCount =
+                schedules.stream().mapToLong(PointSchedule::countPoints).sum();
+        checkArgument(
+                pointCount <= PointSchedule.MAX_POINT_COUNT,
+                "the entries retain %d points, and the limit is %d; raise every, or lower keep",
+                pointCount,
+                PointSchedule.MAX_POINT_COUNT);
+        return schedules;
+    }
+
+    private static PointSchedule convertSchedule(GroupFile.@Nullable Schedule entry) {
+        String every = entry == null ? null : chooseQuantity("every", entry.every(), entry.everyMillis(), "ms");
+        String keep = entry == null ? null : chooseQuantity("keep", entry.keep(), entry.keepMillis(), "ms");
+        if (every == null || keep == null) {
+            throw new IllegalArgumentException("each entry needs every and keep, as in {every: 1h, keep: 2d}");
+        }
+        var schedule = new PointSchedule(
+                Units.parseDuration(every).toMillis(), Units.parseDuration(keep).toMillis());
+        checkArgument(
+                schedule.everyMillis() >= MIN_POINT_INTERVAL.toMillis(),
+                "every: \"%s\" must be at least %ds",
+                every,
+                MIN_POINT_INTERVAL.toSeconds());
+        checkArgument(
+                schedule.keepMillis() >= schedule.everyMillis()
+                        && schedule.keepMillis() <= MAX_POINT_RETENTION.toMillis(),
+                "keep: \"%s\" is outside the range from every, which is %s, to %dd",
+                keep,
+                every,
+                MAX_POINT_RETENTION.toDays());
+        return schedule;
     }
 
     private static long parseBandwidth(String text) {

@@ -4,6 +4,7 @@ import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import dev.custody.model.SuspensionReason;
@@ -38,6 +39,7 @@ public record GroupView(
      * @param clientEntries null from a release before 0.4.0
      * @param peerBranch null unless the group is split
      * @param deleted whether this side holds a deletion, and so has no disks; null from an earlier release
+     * @param recoveryPoints null without a schedule and scheduled points
      */
     public record Status(
             CustodyState state,
@@ -63,7 +65,8 @@ public record GroupView(
             @Nullable Long lastWriteTimeMillis,
             @Nullable PeerBranchStatus peerBranch,
             long storedBytes,
-            @Nullable Boolean deleted) {}
+            @Nullable Boolean deleted,
+            @Nullable RecoveryPointStatus recoveryPoints) {}
 
     public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
 }

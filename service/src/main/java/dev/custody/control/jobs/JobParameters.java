@@ -17,4 +17,11 @@ public record JobParameters(
     public JobParameters(JobAction action, boolean force, String selectionDigest) {
         this(action, force, selectionDigest, JobTarget.NONE);
     }
+
+    boolean isRepeatedBy(JobParameters other) {
+        return action == other.action
+                && force == other.force
+                && selectionDigest.equals(other.selectionDigest)
+                && target.omitDerivedTime().equals(other.target.omitDerivedTime());
+    }
 }

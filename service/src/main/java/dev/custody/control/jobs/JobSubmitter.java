@@ -185,7 +185,7 @@ public final class JobSubmitter {
         if (job == null && store.hasExpired(requestId)) {
             throw new RequestIdConflictException(requestId);
         }
-        if (job != null && !job.definition().parameters().equals(parameters)) {
+        if (job != null && !job.definition().parameters().isRepeatedBy(parameters)) {
             throw new RequestIdConflictException(job.definition());
         }
         return job;

@@ -17,6 +17,7 @@ import dev.custody.mirror.CopyCapacity;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
+import dev.custody.model.PointSchedule;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ public final class BackupDeletions {
     public @Nullable Refusal checkNotBeingDeleted(String backupId, boolean isHold) {
         DeletionVote vote = findVote(backupId);
         boolean isBeingDeleted = (vote != null && vote.accepted()) || (!isHold && pendingBackupIds.contains(backupId));
-        return isBeingDeleted && checkLocalCopy(backupId) == null
+        return isBeingDeleted && !isScheduledPoint(backupId) && checkLocalCopy(backupId) == null
                 ? refuse(
                         RefusalReason.UNKNOWN_BACKUP,
                         "backup {backup} is being deleted. Next: custody backup list {group}",
@@ -231,14 +232,24 @@ public final class BackupDeletions {
     }
 
     private void logDeletion(AttemptRun run, String backupId, String messageSuffix) {
-        if (!run.attempt().dryRun()) {
+        if (!run.attempt().dryRun() && !isScheduledPoint(backupId)) {
             mirror.getCopyQueue().cancelCopies(backupId);
         }
         run.finish(
                 CommandResults.createDone(
-                        RequestTable.formatBackupDeletion(backupId) + messageSuffix,
+                        (isScheduledPoint(backupId)
+                                        ? "scheduled point %s will be deleted in %d hours, unless it is held then"
+                                                .formatted(backupId, PointSchedule.REMOVAL_DELAY.toHours())
+                                        : RequestTable.formatBackupDeletion(backupId))
+                                + messageSuffix,
                         context.getProposed().getCustody().current().epoch()),
                 entry -> new GroupCommand.DeleteBackup(entry, backupId));
+    }
+
+    /** Such a point outlasts its deletion, which therefore hinders no hold, restore or copy. */
+    private boolean isScheduledPoint(String backupId) {
+        StoredBackup backup = context.getProposed().findBackup(backupId);
+        return backup != null && backup.isScheduled();
     }
 
     private Refusal refuse(RefusalReason reason, String template, String backupId) {

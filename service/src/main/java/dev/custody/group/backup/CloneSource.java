@@ -16,6 +16,7 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
+import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobTarget;
@@ -65,12 +66,12 @@ public final class CloneSource {
 
     public void startDrill(AttemptRun run, JobTarget target, boolean force) {
         GroupState state = context.getProposed();
-        Layout layout = state.getChain().getNewest().snapshot().layout();
+        StoredBackup point = target.backupId() == null ? null : state.findBackup(target.backupId());
+        Layout layout = point != null
+                ? point.layout()
+                : state.getChain().getNewest().snapshot().layout();
         if (!run.refuseIfPresent(new ChangeRules(context).checkDrill(), null)) {
-            String snapshotName = Names.formatBackupId(
-                    context.getGroupName(),
-                    getEpoch(),
-                    context.getLoop().getRandom().nextInt());
+            String snapshotName = point != null ? point.label().id() : context.generateBackupId();
             beginClone(
                     run,
                     new BackupTable.Clone(
@@ -160,13 +161,16 @@ public final class CloneSource {
 
     private CommandResult describeResult(BackupTable.Clone clone, CommandResult creation) {
         StoredBackup backup = context.getProposed().findBackupOrFork(clone.backupId());
+        Backup point = backup != null && backup.label().cause().isRecoveryPoint() ? backup.label() : null;
         String message = creation.outcome() == Outcome.DONE
                 ? "group %s is writable in %s"
                                 .formatted(
                                         clone.groupName(), context.getRegions().localRegion())
+                        + (point == null ? "" : ", from backup " + point.formatSource())
                         + (backup == null ? "" : BackupLosses.describeLosses(backup))
                 : creation.message();
-        return new CommandResult(creation.outcome(), creation.reason(), message, getEpoch(), null, null);
+        return new CommandResult(
+                creation.outcome(), creation.reason(), message, getEpoch(), null, point == null ? null : point.id());
     }
 
     private boolean isUndecided(String requestId) {

@@ -104,12 +104,7 @@ public final class Divergence {
         StoredBackup backup = storedBackup
                 .withValidComparison()
                 .withKnownChangeList(context.getCommitted().getRequests());
-        if (backup.label().cause().isRecoveryPoint()) {
-            // A group can have too many points to read their indexes for one listing.
-            ChangeSize size = ChangeSize.estimateChanges(context.getLayers(), Layers.EMPTY, backup.layerId());
-            return backup.withSizes(size.limitToDisks(backup.layout()).changedBytes(), null)
-                    .label();
-        }
+
         Long differingBytes = backup.label().differingBytes();
         // Earlier releases logged the whole length of an erasure.
         long divergedBytes = differingBytes != null

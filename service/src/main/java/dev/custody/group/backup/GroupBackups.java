@@ -5,16 +5,30 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
 
-/** The parts of a primary that decide how long its backups stay. It routes the peer's questions and time to them. */
+/** The parts of a primary that take recovery points, and decide how long its backups stay. It routes the peer's questions and time to them. */
 public final class GroupBackups {
     private final BackupHolds holds;
     private final BackupDeletions deletions;
     private final BackupExpiry expiry;
+    private final PointCreation creation;
+    private final PointCopies copies;
+    private final PointDescriber describer;
 
     public GroupBackups(PrimaryContext context, GroupMirror mirror) {
         holds = new BackupHolds(context, mirror);
         deletions = new BackupDeletions(context, mirror);
         expiry = new BackupExpiry(context, mirror);
+        creation = new PointCreation(context, mirror);
+        copies = new PointCopies(context, mirror);
+        describer = new PointDescriber(context, expiry, creation);
+    }
+
+    public PointCreation getCreation() {
+        return creation;
+    }
+
+    public PointDescriber getDescriber() {
+        return describer;
     }
 
     public BackupHolds getHolds() {
@@ -37,6 +51,8 @@ public final class GroupBackups {
     public void advance(long nowMillis) {
         holds.advance();
         deletions.removeExpiredVotes(nowMillis);
-        expiry.advance(nowMillis);
+        creation.advance();
+        expiry.advance();
+        copies.queueNextCopy();
     }
 }

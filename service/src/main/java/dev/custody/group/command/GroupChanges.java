@@ -7,6 +7,7 @@ import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.backup.CloneSource;
 import dev.custody.group.backup.GroupBackups;
+import dev.custody.group.backup.PointSelection;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.BackupLosses;
@@ -75,6 +76,20 @@ public final class GroupChanges {
     }
 
     public void runChange(AttemptRun run, JobTarget target, boolean force) {
+        if (target.at() == null) {
+            runResolvedChange(run, target, force);
+        } else if (!run.answerIfClosed()) {
+            boolean isSideAmbiguous = run.action() == JobAction.RESTORE_IN_PLACE
+                    && context.getProposed().getCustody().isSplit()
+                    && mirror.isPeerReachable();
+            String pointId = new PointSelection(context, target.at().timeMillis()).selectOrRefuse(run, isSideAmbiguous);
+            if (pointId != null) {
+                runResolvedChange(run, target.withBackup(pointId), force);
+            }
+        }
+    }
+
+    private void runResolvedChange(AttemptRun run, JobTarget target, boolean force) {
         if (target.backupInPeer()) {
             previewRestoreAfterCopy(run, requireNonNull(target.backupId()), force);
             return;
@@ -100,7 +115,7 @@ public final class GroupChanges {
                         run,
                         requireNonNull(backupId),
                         () -> backups.getDeletions().deleteBackup(run, backupId, target));
-            case CREATE_BACKUP -> createRecoveryPoint(run, target);
+            case CREATE_BACKUP -> backups.getCreation().createManualPoint(run, target);
             case KEEP_BRANCH -> keepBranch(run);
             case CLEAR_ATTACHMENTS -> clientCheck.clearAttachments(run);
             case COPY_BACKUP -> copyBackup(run, requireNonNull(backupId), target.restoreRequestId());
@@ -230,21 +245,6 @@ public final class GroupChanges {
         }
     }
 
-    private void createRecoveryPoint(AttemptRun run, JobTarget target) {
-        if (isAllowed(run, () -> rules.checkRecoveryPoint(run.attempt().expectedEpoch()))) {
-            String backupId = generateBackupId(run);
-            String message = backupId == null ? "a backup would be created" : "created backup " + backupId;
-            Long retentionMillis = target.expireAfterSeconds() == null ? null : target.expireAfterSeconds() * 1_000;
-            run.finish(
-                    new CommandResult(Outcome.DONE, null, message, getEpoch(), null, backupId),
-                    entry -> new GroupCommand.CreateRecoveryPoint(
-                            entry,
-                            context.getRegions().localRegion(),
-                            retentionMillis,
-                            target.localOnly() ? null : context.generateId()));
-        }
-    }
-
     /** The branch stays open, because its source may return. */
     private void keepBranch(AttemptRun run) {
         if (!isAllowed(run, rules::checkBranchBackup)) {
@@ -361,11 +361,12 @@ public final class GroupChanges {
         if (!run.attempt().dryRun()) {
             UnmanagedClientCheck.clearUnguardedWriters(context, closedConnectionIds);
         }
-        String message = "restored from backup %s at epoch %d".formatted(backupId, epoch)
-                + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
-                + BackupLosses.describeLosses(backup)
-                + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
-                + CommandResults.describeUnstopped(unstoppedServers);
+        String message =
+                "restored from backup %s at epoch %d".formatted(backup.label().formatSource(), epoch)
+                        + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
+                        + BackupLosses.describeLosses(backup)
+                        + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
+                        + CommandResults.describeUnstopped(unstoppedServers);
         run.finish(
                 new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
                 entry -> new GroupCommand.RestoreInPlace(
@@ -479,15 +480,7 @@ public final class GroupChanges {
 
     /** Returns null in a dry run. */
     private @Nullable String generateBackupId(AttemptRun run) {
-        if (run.attempt().dryRun()) {
-            return null;
-        }
-        // With 1,000 points in one epoch, two equal random suffixes are not rare enough.
-        String backupId = Names.formatBackupId(
-                context.getGroupName(),
-                getEpoch(),
-                context.getLoop().getRandom().nextInt());
-        return context.getProposed().findBackup(backupId) == null ? backupId : generateBackupId(run);
+        return run.attempt().dryRun() ? null : context.generateBackupId();
     }
 
     private long getEpoch() {

@@ -105,7 +105,12 @@ public final class CopyQueue {
                         || (copy.equals(findCurrentCopy()) && !isAutomaticCopyRefused)
                         || !Collections.disjoint(copy.history().listSnapshotIds(), formerBranchIds)
                         || (peer != null && copy.history().findSnapshot(peer.branchSnapshotId()) != null));
-        return isInProgress
+        StoredBackup backup = state.findBackup(backupId);
+        boolean isBeingMirrored = backup != null
+                && state.getPoints().awaitsDelta(backup)
+                && !state.getCustody().isSplit()
+                && !state.isMirrorSuspended();
+        return isInProgress || isBeingMirrored
                 ? context.getRules()
                         .refuse(
                                 RefusalReason.COPY_IN_PROGRESS,

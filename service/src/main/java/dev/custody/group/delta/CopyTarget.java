@@ -295,7 +295,7 @@ final class CopyTarget implements ChunkReceiver.Target {
         GroupState state = context.getProposed();
         PeerBranch branch = state.getBranch();
         boolean continuesBranch = continuesBranch(current);
-        Retained base = continuesBranch ? branch.findNewest() : state.getChain().findBase(current.baseSnapshotId());
+        Retained base = continuesBranch ? branch.findNewest() : findBase(current.baseSnapshotId());
         if (base == null || !base.snapshot().id().equals(current.baseSnapshotId())) {
             return State.UNUSABLE_BASE;
         }
@@ -326,6 +326,19 @@ final class CopyTarget implements ChunkReceiver.Target {
                         current.automatic()),
                 base.layerId() == Layers.EMPTY ? SnapshotChain.ERASURE : null);
         return null;
+    }
+
+    /** The base of a recovery point's copy can be another backup. */
+    private @Nullable Retained findBase(UUID baseId) {
+        Retained snapshot = context.getProposed().getChain().findBase(baseId);
+        return snapshot != null
+                ? snapshot
+                : context.getProposed().listBackups().stream()
+                        .filter(backup -> backup.label().lostRanges().isEmpty())
+                        .map(StoredBackup::toCopyBase)
+                        .filter(base -> base.snapshot().id().equals(baseId))
+                        .findFirst()
+                        .orElse(null);
     }
 
     private boolean continuesBranch(CopyOffer current) {

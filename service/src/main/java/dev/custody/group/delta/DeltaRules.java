@@ -44,6 +44,16 @@ record DeltaRules(PrimaryContext context, LongSupplier ageMillis, ZeroDeltas zer
                 && context.getCommitted().usesSplitMirroring();
     }
 
+    /** Returns whether the mirror has the time to send each recovery point as a delta of its own. */
+    boolean canMirrorPoints(PeerReport report) {
+        return canMirror(report)
+                && isProtected(report)
+                && !report.record().atFork()
+                && !requireNonNull(findBase()).snapshot().isInitial()
+                && context.getProposed().getCustody().current().isActive()
+                && ageMillis.getAsLong() <= getSpec().rpoMillis() / 2;
+    }
+
     /** Returns whether the peer holds custody, and would therefore stage a delta in its branch. */
     boolean targetsBranch() {
         PeerRecord peer = context.getCommitted().getCustody().peer();

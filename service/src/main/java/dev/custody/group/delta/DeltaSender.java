@@ -18,6 +18,7 @@ import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.WriteThrottle;
 import dev.custody.mirror.link.DeltaBacklog;
+import dev.custody.model.Backup;
 import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.UUID;
@@ -38,6 +39,9 @@ public final class DeltaSender {
 
     private static final long SMALL_DELTA_BYTES = 1 << 20;
     private static final double MIN_SHRINK_RATIO = 0.8;
+
+    /** Keeps recovery points far from the limit on unacknowledged snapshots, which refuses releases. */
+    private static final int MAX_POINT_SNAPSHOT_COUNT = 8;
 
     private final PrimaryContext context;
     private final TransferSlot slot;
@@ -211,6 +215,14 @@ public final class DeltaSender {
         return report != null && rules.canMirror(report) && channel.findReachablePeer() != null;
     }
 
+    /** Returns whether a new recovery point should be a snapshot too, which the standby then retains. */
+    public boolean canMirrorNewPoint(@Nullable PeerReport report) {
+        return report != null
+                && canMirror(report)
+                && rules.canMirrorPoints(report)
+                && context.getProposed().getChain().listSnapshots().size() < MAX_POINT_SNAPSHOT_COUNT;
+    }
+
     public void advance(long nowMillis, @Nullable PeerReport report) {
         String peerNode = channel.findReachablePeer();
         if (!canMirror(report)) {
@@ -325,11 +337,16 @@ public final class DeltaSender {
         if (!hasRoomForNewest) {
             preparedSnapshotId = null;
         }
+        Retained point = findNextPoint(report, base);
         if (staged != null
                 && !staged.equals(base)
                 && !damage.isAbandoned(staged.layerId())
                 && rules.hasRoomFor(report, staged.layerId())) {
             startTransfer(staged, report.stagedAddress(), report, peerNode);
+        } else if (point != null) {
+            if (isSmall(base, point) || channel.confirmContact(MAX_CONTACT_AGE_MILLIS)) {
+                startTransfer(point, 0, report, peerNode);
+            }
         } else if (!chain.getNewest().snapshot().id().equals(preparedSnapshotId)
                 && new SnapshotSchedule(context, rules, damage).isSnapshotDue(base, previousTransferMillis)) {
             preparedSnapshotId = context.generateId();
@@ -342,6 +359,19 @@ public final class DeltaSender {
         } else {
             forgetPreviousTransfer();
         }
+    }
+
+    /** Returns the oldest unsent snapshot that is a recovery point. A mirror that is behind passes over them. */
+    private @Nullable Retained findNextPoint(PeerReport report, Retained base) {
+        GroupState state = context.getCommitted();
+        return state.getChain().listSnapshots().stream()
+                .filter(snapshot ->
+                        snapshot.layerId() > base.layerId() && state.getPoints().findPointOf(snapshot) != null)
+                .findFirst()
+                .filter(snapshot -> rules.canMirrorPoints(report)
+                        && !damage.isAbandoned(snapshot.layerId())
+                        && rules.hasRoomFor(report, snapshot.layerId()))
+                .orElse(null);
     }
 
     private boolean isSmall(Retained base, Retained target) {
@@ -374,8 +404,11 @@ public final class DeltaSender {
         Retained base = requireNonNull(rules.findBase());
         long epoch = context.getCommitted().getCustody().current().epoch();
         isBranchTransfer = rules.targetsBranch();
+        Backup point = context.getCommitted().getPoints().findPointOf(target);
+        var labelledTarget =
+                new Retained(target.snapshot().withPoint(point), target.layerId(), target.oldestWriteMillis());
         DeltaTransfer transfer = slot.startTransfer(
-                DeltaTransfer.Plan.connectSnapshots(context.getGroupId(), epoch, base, target, peerNode),
+                DeltaTransfer.Plan.connectSnapshots(context.getGroupId(), epoch, base, labelledTarget, peerNode),
                 startAddress,
                 rules.computePrecedence(report),
                 context.getLayers().markLostBlocks(block -> !isBranchTransfer && damage.isLostInBackup(block)),

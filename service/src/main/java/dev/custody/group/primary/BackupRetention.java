@@ -61,12 +61,22 @@ public record BackupRetention(PrimaryContext context) {
     public boolean isDueToExpire(Backup label) {
         GroupState state = context.getProposed();
         String backupId = label.id();
-        return state.getBackups().getRetentionMillis(backupId) == 0
-                && label.hasExpired(getNowMillis())
-                && state.getBackups().listPins().stream()
-                        .noneMatch(pin -> pin.backupId().equals(backupId))
-                && state.getCopies().listOutgoing(backupId).isEmpty()
-                && state.getCopies().findArrival(backupId) == null;
+        if (state.getBackups().getRetentionMillis(backupId) > 0 || isAwaitedByRequest(backupId)) {
+            return false;
+        }
+        return label.cause() == Backup.Cause.SCHEDULE
+                ? !backupId.equals(state.getPoints().findPermanentId())
+                : label.hasExpired(getNowMillis())
+                        && state.getCopies().listOutgoing(backupId).isEmpty()
+                        && state.getCopies().findArrival(backupId) == null;
+    }
+
+    /** Returns whether a restore in place or an operator's copy needs the backup. */
+    public boolean isAwaitedByRequest(String backupId) {
+        GroupState state = context.getProposed();
+        return state.getBackups().listPins().stream()
+                        .anyMatch(pin -> pin.backupId().equals(backupId))
+                || state.getCopies().listOutgoing(backupId).stream().anyMatch(copy -> !copy.isAutomatic());
     }
 
     /** Returns the request ID of a restore in place, in either region, that needs this region's copy. */

@@ -105,13 +105,13 @@ public record ChangeRules(PrimaryContext context) {
         return refusal != null ? refusal : new StateLimits(context).checkNewSnapshot();
     }
 
-    public @Nullable Refusal checkRecoveryPoint(long expectedEpoch) {
+    public @Nullable Refusal checkRecoveryPoint(long expectedEpoch, Backup.Cause cause) {
         if (context.getProposed().isDeleted()) {
             return refuse(RefusalReason.NOT_ACTIVE, "{group} has been deleted. Next: custody backup list {group}");
         }
         Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
         refusal = refusal != null ? refusal : checkIndependence();
-        return refusal != null ? refusal : new StateLimits(context).checkNewRecoveryPoint();
+        return refusal != null ? refusal : new StateLimits(context).checkNewRecoveryPoint(cause);
     }
 
     public @Nullable Refusal checkDeletion(long expectedEpoch) {

@@ -13,6 +13,7 @@ import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.LogPosition;
+import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState;
@@ -178,6 +179,15 @@ public final class PrimaryContext {
 
     public UUID generateId() {
         return new UUID(getLoop().getRandom().nextLong(), getLoop().getRandom().nextLong());
+    }
+
+    /** With 1,000 points in one epoch, two equal random suffixes are not rare enough, so it checks the proposed state. */
+    public String generateBackupId() {
+        String backupId = Names.formatBackupId(
+                getGroupName(),
+                proposed.getCustody().current().epoch(),
+                getLoop().getRandom().nextInt());
+        return proposed.findBackup(backupId) == null ? backupId : generateBackupId();
     }
 
     /** Describes the proposed state. */

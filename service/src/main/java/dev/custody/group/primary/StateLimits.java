@@ -3,6 +3,7 @@ package dev.custody.group.primary;
 import dev.custody.custody.Refusal;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RecoveryPoints;
 import dev.custody.group.state.StateSize;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
@@ -29,8 +30,6 @@ public record StateLimits(PrimaryContext context) {
 
     /** A group may have this many backups, and as many unexported audit events, however full its shard's budget is. */
     private static final int GUARANTEED_COUNT = 8;
-
-    public static final int MAX_RECOVERY_POINT_COUNT = 1_000;
 
     private static final int MAX_CLONE_COUNT = 16;
     private static final int MAX_COPY_COUNT = 128;
@@ -81,18 +80,20 @@ public record StateLimits(PrimaryContext context) {
     }
 
     public boolean allowsIncomingCopy(Backup label) {
-        return label.cause().isRecoveryPoint() ? checkNewRecoveryPoint() == null : allowsIncomingCopy(label.spec());
+        return label.cause().isRecoveryPoint()
+                ? checkNewRecoveryPoint(label.cause()) == null
+                : allowsIncomingCopy(label.spec());
     }
 
     public boolean allowsIncomingCopy(GroupSpec spec) {
         return StateSize.measureSpec(spec) <= computeMaxIncomingSpecBytes();
     }
 
-    /** Points have a count of their own, and leave half of the group's bytes and a quarter of the shard's to other changes. */
-    public @Nullable Refusal checkNewRecoveryPoint() {
+    /** Manual and scheduled points each have a count of their own, and leave half of the group's bytes and a quarter of the shard's to other changes. */
+    public @Nullable Refusal checkNewRecoveryPoint(Backup.Cause cause) {
         Refusal refusal = checkCount(
-                countBackups(true),
-                MAX_RECOVERY_POINT_COUNT,
+                context.getProposed().getPoints().countPoints(cause),
+                RecoveryPoints.getMaxCount(cause),
                 "recovery points",
                 "delete some of `custody backup list {group}`");
         refusal = refusal != null ? refusal : checkGroupBytes(0, MAX_STATE_BYTES / 2);
@@ -100,9 +101,9 @@ public record StateLimits(PrimaryContext context) {
         return refusal != null || usage == null ? refusal : checkShardBytes(usage.limitBytes() / 4);
     }
 
-    private int countBackups(boolean isRecoveryPoint) {
+    private int countBackups() {
         return (int) context.getProposed().listBackups().stream()
-                .filter(backup -> backup.label().cause().isRecoveryPoint() == isRecoveryPoint)
+                .filter(backup -> !backup.label().cause().isRecoveryPoint())
                 .count();
     }
 
@@ -176,7 +177,7 @@ public record StateLimits(PrimaryContext context) {
 
     /** A backup shares the current spec, so it adds little by itself. But it retains that spec after a change. */
     private @Nullable Refusal checkBackups(int maxCount, long maxStateBytes) {
-        int backupCount = countBackups(false);
+        int backupCount = countBackups();
         Refusal refusal =
                 checkCount(backupCount, maxCount, "backups", "export and delete some of `custody backup list {group}`");
         if (refusal == null && backupCount > 0) {

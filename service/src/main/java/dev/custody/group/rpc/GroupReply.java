@@ -11,6 +11,7 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
 import dev.custody.model.ServerCondition;
@@ -48,6 +49,8 @@ public sealed interface GroupReply {
      * @param storedBytes the blocks in the primary's replica, with backups and overwritten ones
      * @param peerBranch null unless the group is split, or this region holds a branch of its peer
      * @param nextDeltaBytes an upper bound on the data written since the current delta's snapshot; 0 without a delta
+     * @param backupCount without the scheduled points
+     * @param recoveryPoints null without a schedule and scheduled points
      */
     @Wire(1)
     record Status(
@@ -81,7 +84,8 @@ public sealed interface GroupReply {
             @Wire(25) long linkBytesPerSecond,
             @Wire(27) @Nullable PeerBranchStatus peerBranch,
             @Wire(28) long storedBytes,
-            @Wire(29) long nextDeltaBytes)
+            @Wire(29) long nextDeltaBytes,
+            @Wire(131) @Nullable RecoveryPointStatus recoveryPoints)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */

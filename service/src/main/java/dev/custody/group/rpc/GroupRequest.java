@@ -40,9 +40,26 @@ public sealed interface GroupRequest<R extends GroupReply> {
     @Wire(330)
     record ListRepairs() implements GroupRequest<GroupReply.Repairs> {}
 
-    /** The page of backups starts after {@code afterBackupId}, or with the oldest if that is null or unknown. */
+    /**
+     * Reads the status and one page of backups.
+     *
+     * @param afterBackupId the page starts after this backup, or with the oldest if it is null or unknown
+     * @param includesScheduled whether to list all scheduled points
+     * @param pointIds the scheduled points that are listed in any case
+     */
     @Wire(3)
-    record GetDetail(@Wire(1) @Nullable String afterBackupId) implements GroupRequest<GroupReply.Detail> {}
+    record GetDetail(
+            @Wire(1) @Nullable String afterBackupId,
+            @Wire(2) boolean includesScheduled,
+            @Wire(3) List<String> pointIds) implements GroupRequest<GroupReply.Detail> {
+        public GetDetail(@Nullable String afterBackupId) {
+            this(afterBackupId, false, List.of());
+        }
+
+        public GetDetail continueAfter(String backupId) {
+            return new GetDetail(backupId, includesScheduled, pointIds);
+        }
+    }
 
     /** Compares the ranges written since the fork with the fork's content. Takes time in proportion to them. */
     @Wire(4)

@@ -75,7 +75,9 @@ public record AuditedChange(
                                 keep.timeMillis(),
                                 "%s no longer retains its branch, which is now backup %s"
                                         .formatted(keep.peerRegion(), keep.backupId()));
-            case GroupCommand.CreateRecoveryPoint point -> describeResult(point.request());
+            case GroupCommand.CreateRecoveryPoint point ->
+                point.request() == null ? null : describeResult(point.request());
+            case GroupCommand.ThinPoints thinning -> thinning.audit();
             case GroupCommand.LockBackup lock -> describeResult(lock.request());
             case GroupCommand.SetHold hold -> describeResult(hold.request());
             case GroupCommand.InheritHold hold -> describePeerHold(hold.backupId(), hold.held(), hold.timeMillis());
@@ -126,7 +128,9 @@ public record AuditedChange(
                     GroupCommand.ShareHold _,
                     GroupCommand.ConfirmHoldRecords _,
                     GroupCommand.SetDeletionVote _,
-                    GroupCommand.RecordCountdowns _,
+                    GroupCommand.AdvanceRetentionClock _,
+                    GroupCommand.ExpirePoints _,
+                    GroupCommand.QueuePointCopy _,
                     GroupCommand.PinBackup _,
                     GroupCommand.UnpinBackup _,
                     GroupCommand.SetRetention _,
@@ -207,7 +211,7 @@ public record AuditedChange(
                 "backup %s is %s, after a request in the other region".formatted(backupId, held ? "held" : "not held"));
     }
 
-    private static AuditedChange describeAutomaticChange(String action, long timeMillis, String detail) {
+    public static AuditedChange describeAutomaticChange(String action, long timeMillis, String detail) {
         return new AuditedChange(action, timeMillis, AuditEvent.AUTOMATIC_ACTOR, "", detail, AuditEvent.DONE);
     }
 

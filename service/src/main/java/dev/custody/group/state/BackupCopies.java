@@ -10,6 +10,7 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.LostRange;
+import dev.custody.model.Outcome;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
 import java.util.LinkedHashMap;
@@ -77,7 +78,7 @@ public final class BackupCopies {
             history = Objects.requireNonNullElse(history, SealedHistory.NONE);
         }
 
-        /** Returns whether a seal queued the copy, so that no request waits for it. */
+        /** Returns whether a seal or a recovery point queued the copy, so that no request waits for it. */
         public boolean isAutomatic() {
             return requestId.equals(formatAutomaticKey(backupId));
         }
@@ -184,7 +185,17 @@ public final class BackupCopies {
             case GroupCommand.RebaseOutgoingCopy(Outgoing copy) -> outgoingByRequestId.put(copy.requestId(), copy);
             case GroupCommand.EndOutgoingCopy(RequestTable.Entry request) -> {
                 requests.putEntry(request);
-                outgoingByRequestId.remove(request.requestId());
+                Outgoing ended = outgoingByRequestId.remove(request.requestId());
+                if (ended != null && request.result().outcome() == Outcome.DONE) {
+                    state.getBackups().endAwaitedCopy(ended.backupId());
+                }
+            }
+            case GroupCommand.QueuePointCopy copy -> {
+                Retained base = copy.baseBackupId() == null
+                        ? state.getChain().getOldest()
+                        : requireNonNull(state.findBackup(copy.baseBackupId())).toCopyBase();
+                queueAutomaticCopy(copy.backupId(), copy.copyId(), base, SealedHistory.NONE);
+                state.getBackups().endAwaitedCopy(copy.backupId());
             }
             case GroupCommand.EndAutomaticCopy(String backupId) ->
                 outgoingByRequestId.remove(formatAutomaticKey(backupId));

@@ -84,6 +84,10 @@ public final class BackupTable {
     @Stored("pinsByRequestId")
     private final Map<String, Pin> pinsByRequestId = new LinkedHashMap<>();
 
+    @Stored("clock")
+    private final RetentionClock clock = new RetentionClock();
+
+    /** The retentions that the clock's next entry starts. */
     @Stored("retentionMillisByBackupId")
     private final Map<String, Long> retentionMillisByBackupId = new LinkedHashMap<>();
 
@@ -128,12 +132,58 @@ public final class BackupTable {
         return pinsByRequestId.containsKey(requestId);
     }
 
-    /** Returns the time that primaries must still count on their monotonic clocks before a backup may expire. */
+    public RetentionClock getClock() {
+        return clock;
+    }
+
+    /** Returns whether a timer of {@code backup} waits for the clock's next entry. */
+    public boolean hasUnstartedTimer(StoredBackup backup) {
+        BackupTimers timers = backup.timers();
+        return timers == null
+                || (timers.expiryMillis() == null && backup.label().findRetentionMillis() != null)
+                || (timers.lockEndMillis() == null
+                        && backup.label().holdRecord().isLocked())
+                || retentionMillisByBackupId.containsKey(backup.label().id());
+    }
+
+    /** Returns the time that the clock must still count before a backup may expire, or {@link RetentionClock#NEVER}. */
     public long getRetentionMillis(String backupId) {
         StoredBackup backup = backups.get(backupId);
-        Long initialMillis = backup == null ? null : backup.label().findRetentionMillis();
-        return retentionMillisByBackupId.getOrDefault(
-                backupId, Objects.requireNonNullElse(initialMillis, Long.MAX_VALUE));
+        Long unstartedMillis = retentionMillisByBackupId.get(backupId);
+        if (unstartedMillis != null) {
+            return unstartedMillis;
+        }
+        if (backup != null && backup.timers() == null) {
+            return Objects.requireNonNullElse(backup.label().findRetentionMillis(), RetentionClock.NEVER);
+        }
+        long expiryMillis = backup == null ? RetentionClock.NEVER : clock.computeExpiryMillis(backup);
+        return expiryMillis == RetentionClock.NEVER
+                ? expiryMillis
+                : Math.max(0, expiryMillis - clock.getElapsedMillis());
+    }
+
+    void advanceClock(GroupCommand.AdvanceRetentionClock advance, RecoveryPoints points) {
+        clock.advanceTime(advance.elapsedMillis(), points.listSchedules());
+        backups.replaceAll((backupId, backup) ->
+                clock.updateTimers(backup, retentionMillisByBackupId.remove(backupId), advance.timeMillis()));
+        points.supersedePoints(advance.elapsedMillis())
+                .forEach(point -> backups.put(point.label().id(), point));
+    }
+
+    /** Includes the snapshots that drills read from. */
+    Collection<StoredBackup> getEntries() {
+        return backups.values();
+    }
+
+    /** The peer ignores the hold record of a backup that it lacks, so that is sent again. */
+    void endAwaitedCopy(String backupId) {
+        StoredBackup backup = backups.get(backupId);
+        if (backup != null && backup.awaitsCopy()) {
+            backups.put(backupId, backup.withoutAwaitedCopy());
+            if (!backup.label().holdRecord().equals(HoldRecord.NONE)) {
+                unconfirmedHoldIds.add(backupId);
+            }
+        }
     }
 
     public Map<String, DeletionVote> getDeletionVotes() {
@@ -232,7 +282,8 @@ public final class BackupTable {
 
     /** {@code fork} has arrived after its backup, which may have been deleted since. */
     void addFork(StoredBackup fork) {
-        var description = new Backup.Fork(fork.layout().spec(), fork.layout().diskNames());
+        var description = new Backup.Fork(
+                fork.layout().spec(), fork.layout().diskNames(), fork.label().lineage());
         backups.computeIfPresent(
                 Names.removeForkSuffix(fork.label().id()),
                 (_, backup) -> backup.withForkLayer(fork.layerId()).withFork(description));
@@ -264,16 +315,19 @@ public final class BackupTable {
                 backupIds.forEach(unconfirmedHoldIds::remove);
             case GroupCommand.SetDeletionVote change ->
                 deletionVotesByBackupId.compute(change.backupId(), (_, _) -> change.vote());
-            case GroupCommand.RecordCountdowns countdowns -> {
-                retentionMillisByBackupId.putAll(countdowns.retentionMillis());
-                countdowns
-                        .lockMillis()
-                        .forEach((backupId, millis) ->
-                                changeHoldRecord(backupId, holdRecord -> holdRecord.withLockRemainingMillis(millis)));
+            case GroupCommand.ExpirePoints(List<String> backupIds) -> backupIds.forEach(this::removeBackup);
+            case GroupCommand.ThinPoints thinning -> {
+                thinning.backupIds().forEach(this::removeBackup);
+                clock.recordShortage(thinning.keptIds());
             }
             case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
                 requests.putEntry(request);
-                removeBackup(backupId);
+                StoredBackup backup = backups.get(backupId);
+                if (backup != null && backup.isScheduled()) {
+                    backups.put(backupId, backup.withDelayedDeletion());
+                } else {
+                    removeBackup(backupId);
+                }
             }
             case GroupCommand.ExpireBackup expiry -> removeBackup(expiry.backupId());
             case GroupCommand.PinBackup(Pin pin) -> pinsByRequestId.put(pin.requestId(), pin);
@@ -318,8 +372,9 @@ public final class BackupTable {
 
     private void removeClone(String requestId) {
         Clone clone = clonesByRequestId.remove(requestId);
-        if (clone != null && Names.isDrillName(clone.groupName())) {
-            backups.remove(clone.backupId());
+        if (clone != null) {
+            backups.computeIfPresent(
+                    clone.backupId(), (_, backup) -> backup.label().cause() == Backup.Cause.DRILL ? null : backup);
         }
     }
 }

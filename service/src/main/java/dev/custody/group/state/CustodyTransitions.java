@@ -13,6 +13,7 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
+import dev.custody.model.Lineage;
 import dev.custody.model.Names;
 import dev.custody.runtime.Failpoint;
 import dev.custody.storage.Layers;
@@ -43,6 +44,7 @@ record CustodyTransitions(
             // Both regions created the group, and the peer retains the initial snapshot too.
             chain.replaceHead(
                     logIndex, backup.layerId(), backup.layout(), backup.label().sealTimeMillis(), editor);
+            chain.setLineage(backup.label().lineage());
         } else if (backup != null) {
             // Epoch 0 and a new ID say that the peer has never held this snapshot.
             var snapshot = new Snapshot(takeoverId, null, 0, backup.label().sealTimeMillis(), backup.layout());
@@ -66,6 +68,7 @@ record CustodyTransitions(
         chain.stageChunk(logIndex, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
         if (chunk.completed() != null) {
             branch.forgetLatestDelta();
+            new RecoveryPoints(backups, chain).addMirroredPoint(chunk.completed());
         }
         return chunk.completed() == null
                 ? custody
@@ -77,6 +80,7 @@ record CustodyTransitions(
         chain.discardForgottenStaging(peer.snapshotIds());
         if (peer.custody().isStandby()) {
             chain.acknowledge(peer.snapshotIds().getLast());
+            new RecoveryPoints(backups, chain).confirmMirroredPoint(peer);
         } else if (!custody.current().isStandby() && observed.current().isStandby()) {
             chain.resetTo(chain.getNewest());
         } else if (peer.branchSnapshotId() != null && custody.demotion() == null) {
@@ -98,6 +102,7 @@ record CustodyTransitions(
     RegionCustody applyCreation(Layout layout, long epoch, UUID takeoverId, long timeMillis) {
         chain.replaceHead(
                 logIndex, chain.getNewest().layerId(), layout.withLastDeletion(findLastDeletion()), timeMillis, editor);
+        chain.setLineage(null);
         return custody.create(epoch, takeoverId);
     }
 
@@ -110,13 +115,16 @@ record CustodyTransitions(
     RegionCustody applyDeletion(GroupCommand.DeleteGroup deletion) {
         Layout layout = requireNonNull(chain.getLayout(), "an active group has a spec");
         GroupSpec spec = layout.spec();
+        boolean purgesPoints = deletion.request().result().backupId() == null
+                && backups.listBackups().stream().anyMatch(StoredBackup::isScheduled);
         if (deletion.request().result().backupId() != null) {
             backups.addBackup(StoredBackup.captureDeletedHead(chain, custody, deletion));
         }
         chain.replaceHead(
                 logIndex,
                 chain.getNewest().layerId(),
-                Layout.create(spec.withServers(spec.name(), List.of())).withLastDeletion(describeDeletion(layout)),
+                Layout.create(spec.withServers(spec.name(), List.of()))
+                        .withLastDeletion(describeDeletion(layout, purgesPoints)),
                 deletion.request().timeMillis(),
                 editor);
         editor.writeBlocks(logIndex);
@@ -131,23 +139,28 @@ record CustodyTransitions(
     /** Leaves custody unchanged. */
     void applyBeginClone(GroupCommand.BeginClone begin) {
         requests.putEntry(begin.request());
-        if (Names.isDrillName(begin.order().groupName())) {
+        if (Names.isDrillName(begin.order().groupName())
+                && backups.findBackup(begin.order().backupId()) == null) {
             var order = new StoredBackup.Order(
-                    begin.order().backupId(), Backup.Cause.DRILL, begin.request(), begin.region(), null, false, null);
+                    begin.order().backupId(), Backup.Cause.DRILL, begin.request(), begin.region(), null, false);
             backups.addBackup(StoredBackup.captureHead(chain, custody, chain.getNewest(), order));
         }
         backups.addClone(begin.order());
     }
 
-    /** Leaves custody unchanged. The point is no snapshot of the chain, so it is never a candidate for a fork. */
-    void applyRecoveryPoint(GroupCommand.CreateRecoveryPoint point, BackupCopies copies) {
-        requests.putEntry(point.request());
-        StoredBackup backup = StoredBackup.captureRecoveryPoint(chain, custody, point);
-        backups.addBackup(backup);
-        chain.extendHead(logIndex, editor);
-        if (point.copyId() != null) {
-            copies.queueAutomaticCopy(
-                    backup.label().id(), point.copyId(), chain.getOldest(), BackupCopies.SealedHistory.NONE);
+    /** Leaves custody unchanged. */
+    void applyRecoveryPoint(GroupCommand.CreateRecoveryPoint point) {
+        if (point.request() != null) {
+            requests.putEntry(point.request());
+        }
+        long epoch = custody.current().epoch();
+        new RecoveryPoints(backups, chain).extendLineage(new Lineage.Position(epoch, logIndex));
+        backups.addBackup(StoredBackup.captureRecoveryPoint(chain, epoch, point));
+        if (point.snapshotId() == null) {
+            chain.extendHead(logIndex, editor);
+        } else {
+            chain.freezeHead(point.snapshotId(), epoch, point.timeMillis());
+            chain.openHead(logIndex, editor);
         }
     }
 
@@ -162,6 +175,7 @@ record CustodyTransitions(
                 backup.layout().withLastDeletion(findLastDeletion()),
                 request.timeMillis(),
                 editor);
+        chain.setLineage(backup.label().lineage());
         return custody.restart(request.result().epoch(), restore.takeoverId(), request.requestId());
     }
 
@@ -182,8 +196,7 @@ record CustodyTransitions(
                 seal.request(),
                 seal.region(),
                 null,
-                seal.tracksDeletion(),
-                null);
+                seal.tracksDeletion());
         backups.addBackup(StoredBackup.captureHead(chain, custody, fork, order)
                 .withFork(seal.keepsFork() ? fork.snapshot().describeAsFork() : null));
         List<Retained> snapshots = chain.listSnapshots();
@@ -212,14 +225,15 @@ record CustodyTransitions(
             return null;
         }
         return layout.lastDeletion() == null && layout.spec().describesDeletedGroup()
-                ? describeDeletion(layout)
+                ? describeDeletion(layout, false)
                 : layout.lastDeletion();
     }
 
-    private Layout.Deletion describeDeletion(Layout layout) {
+    private Layout.Deletion describeDeletion(Layout layout, boolean purgesPoints) {
         return new Layout.Deletion(
                 layout.getDeletionEpoch(),
                 custody.findHighestEpoch(),
-                layout.spec().labels());
+                layout.spec().labels(),
+                purgesPoints);
     }
 }

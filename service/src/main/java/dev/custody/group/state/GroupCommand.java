@@ -210,14 +210,47 @@ public sealed interface GroupCommand {
             @Stored("tracksDeletion") boolean tracksDeletion)
             implements GroupCommand {}
 
-    /** The request's result has the backup's ID. With {@code copyId}, the point is queued for the peer region. */
+    /**
+     * Labels the head as a recovery point.
+     *
+     * @param request null for a scheduled point
+     * @param snapshotId if not null, the point is also the mirror's next snapshot
+     */
     @Stored("CreateRecoveryPoint")
     record CreateRecoveryPoint(
-            @Stored("request") RequestTable.Entry request,
+            @Stored("request") RequestTable.@Nullable Entry request,
+            @Stored("backupId") String backupId,
             @Stored("region") String region,
+            @Stored("timeMillis") long timeMillis,
             @Stored("retentionMillis") @Nullable Long retentionMillis,
-            @Stored("copyId") @Nullable UUID copyId)
+            @Stored("localOnly") boolean localOnly,
+            @Stored("snapshotId") @Nullable UUID snapshotId)
             implements GroupCommand {}
+
+    /** Queues the copy of a recovery point, against {@code baseBackupId} or, if that is null, the standby's snapshot. */
+    @Stored("QueuePointCopy")
+    record QueuePointCopy(
+            @Stored("backupId") String backupId,
+            @Stored("copyId") UUID copyId,
+            @Stored("baseBackupId") @Nullable String baseBackupId)
+            implements CopyCommand {}
+
+    /** Removes scheduled points. There are too many for the audit trail. */
+    @Stored("ExpirePoints")
+    record ExpirePoints(@Stored("backupIds") List<String> backupIds) implements BackupCommand {}
+
+    /**
+     * Removes scheduled points for lack of space.
+     *
+     * @param keptIds see {@link RetentionClock.Shortage}
+     * @param audit null unless the entry begins a shortage
+     */
+    @Stored("ThinPoints")
+    record ThinPoints(
+            @Stored("backupIds") List<String> backupIds,
+            @Stored("keptIds") List<String> keptIds,
+            @Stored("audit") @Nullable AuditedChange audit)
+            implements BackupCommand {}
 
     @Stored("BeginOutgoingCopy")
     record BeginOutgoingCopy(
@@ -298,6 +331,7 @@ public sealed interface GroupCommand {
             @Stored("holdRecord") HoldRecord holdRecord)
             implements BackupCommand {}
 
+    /** A scheduled point stays for {@link dev.custody.model.PointSchedule#REMOVAL_DELAY}. */
     @Stored("DeleteBackup")
     record DeleteBackup(
             @Stored("request") RequestTable.Entry request,
@@ -526,14 +560,13 @@ public sealed interface GroupCommand {
             @Stored("backupId") String backupId,
             @Stored("vote") BackupTable.@Nullable DeletionVote vote) implements BackupCommand {}
 
-    /** Sets the remaining times that primaries count on their monotonic clocks, by backup ID. */
-    @Stored("RecordCountdowns")
-    record RecordCountdowns(
-            @Stored("retentionMillis") Map<String, Long> retentionMillis,
-            @Stored("lockMillis") Map<String, Long> lockMillis)
-            implements BackupCommand {}
+    /** Sets the {@link RetentionClock} to {@code elapsedMillis}, at the wall-clock time {@code timeMillis}. */
+    @Stored("AdvanceRetentionClock")
+    record AdvanceRetentionClock(
+            @Stored("elapsedMillis") long elapsedMillis,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
-    /** See {@link BackupTable#getRetentionMillis}. */
+    /** Sets the time that the {@link RetentionClock} counts from its next entry, before the backup may expire. */
     @Stored("SetRetention")
     record SetRetention(
             @Stored("backupId") String backupId,

@@ -327,6 +327,16 @@ public final class GroupState {
         return backups;
     }
 
+    public RecoveryPoints getPoints() {
+        return new RecoveryPoints(backups, chain);
+    }
+
+    /** Returns whether an entry after {@code index} may have changed the disks or the spec. */
+    public boolean hasContentChangedAfter(long index) {
+        return hasSpecOrCustodyChangedAfter(index)
+                || writers.values().stream().anyMatch(writer -> writer.lastWriteIndex() > index);
+    }
+
     public List<StoredBackup> listBackups() {
         return backups.listBackups();
     }
@@ -511,7 +521,8 @@ public final class GroupState {
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
             case GroupCommand.BeginClone begin -> beginTransition(editor).applyBeginClone(begin);
             case GroupCommand.CreateRecoveryPoint point ->
-                beginTransition(editor).applyRecoveryPoint(point, copies);
+                beginTransition(editor).applyRecoveryPoint(point);
+            case GroupCommand.AdvanceRetentionClock advance -> backups.advanceClock(advance, getPoints());
             case GroupCommand.BackupCommand backupCommand -> backups.apply(backupCommand, requests);
             case GroupCommand.DeleteGroup deletion -> {
                 custody = beginTransition(editor).applyDeletion(deletion);

@@ -10,11 +10,15 @@ import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HoldRecord;
+import dev.custody.model.Lineage;
 import dev.custody.model.LostRange;
+import dev.custody.model.PointSchedule;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +26,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forkLayerId what the backup is compared with: the fork, the content that replaced it, or {@link Layers#EMPTY}
  * @param forkDiskNames that layer's disks by number; null unless it numbers them differently from {@code layout}
+ * @param timers null until the next entry of the {@link RetentionClock}
+ * @param awaitsCopy whether this is a recovery point that the peer has not acknowledged, and whose copy is not queued yet
  */
 public record StoredBackup(
         @Stored("label") Backup label,
         @Stored("layout") Layout layout,
         @Stored("layerId") long layerId,
         @Stored("forkLayerId") long forkLayerId,
-        @Stored("forkDiskNames") @Nullable List<String> forkDiskNames) {
+        @Stored("forkDiskNames") @Nullable List<String> forkDiskNames,
+        @Stored("timers") @Nullable BackupTimers timers,
+        @Stored("awaitsCopy") boolean awaitsCopy) {
+    public StoredBackup(
+            Backup label, Layout layout, long layerId, long forkLayerId, @Nullable List<String> forkDiskNames) {
+        this(label, layout, layerId, forkLayerId, forkDiskNames, null, false);
+    }
+
     /** The part of a new backup's label that the group's state does not determine. */
     record Order(
             String backupId,
@@ -36,8 +49,7 @@ public record StoredBackup(
             RequestTable.Entry request,
             String region,
             @Nullable String replacedBy,
-            boolean tracksDeletion,
-            @Nullable Long retentionMillis) {}
+            boolean tracksDeletion) {}
 
     static StoredBackup captureHead(
             SnapshotChain chain, RegionCustody custody, SnapshotChain.Retained fork, Order order) {
@@ -67,8 +79,10 @@ public record StoredBackup(
                 Backup.ChangeList.EXACT,
                 order.tracksDeletion(),
                 null,
-                order.retentionMillis(),
-                HoldRecord.NONE);
+                null,
+                HoldRecord.NONE,
+                chain.getLineage(),
+                null);
         List<String> forkDiskNames = fork.snapshot().findOtherDiskOrder(layout);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId(), forkDiskNames);
     }
@@ -81,8 +95,7 @@ public record StoredBackup(
                 restore.request(),
                 restore.region(),
                 restore.comparesWithRestored() ? restore.backupId() : null,
-                restore.tracksDeletion(),
-                null);
+                restore.tracksDeletion());
         StoredBackup backup = captureHead(chain, custody, chain.getOldest(), order);
         return restore.comparesWithRestored() ? backup.withForkLayer(restoredLayerId) : backup;
     }
@@ -95,22 +108,43 @@ public record StoredBackup(
                 deletion.request(),
                 requireNonNull(deletion.region()),
                 null,
-                true,
-                null);
+                true);
         return captureHead(chain, custody, chain.getOldest(), order).withForkLayer(Layers.EMPTY);
     }
 
-    static StoredBackup captureRecoveryPoint(
-            SnapshotChain chain, RegionCustody custody, GroupCommand.CreateRecoveryPoint point) {
-        var order = new Order(
-                requireNonNull(point.request().result().backupId()),
-                Backup.Cause.MANUAL,
-                point.request(),
+    /** The lineage of {@code chain} must already end with the point. */
+    static StoredBackup captureRecoveryPoint(SnapshotChain chain, long epoch, GroupCommand.CreateRecoveryPoint point) {
+        Layout layout = requireNonNull(chain.getLayout(), "an active group has a spec");
+        RequestTable.Entry request = point.request();
+        Snapshot mirrored = chain.getOldest().snapshot();
+        var label = new Backup(
+                point.backupId(),
+                layout.spec().name(),
                 point.region(),
+                epoch,
+                List.of(epoch),
+                mirrored.id(),
+                mirrored.timeMillis(),
+                point.timeMillis(),
+                request == null ? "" : request.requestId(),
+                request == null ? AuditEvent.AUTOMATIC_ACTOR : request.operator(),
+                layout.spec(),
+                0,
                 null,
+                request == null ? Backup.Cause.SCHEDULE : Backup.Cause.MANUAL,
+                false,
+                null,
+                List.of(),
+                false,
+                null,
+                Backup.ChangeList.EXACT,
                 true,
-                point.retentionMillis());
-        return captureHead(chain, custody, chain.getOldest(), order).withForkLayer(Layers.EMPTY);
+                null,
+                point.retentionMillis(),
+                HoldRecord.NONE,
+                chain.getLineage(),
+                null);
+        return new StoredBackup(label, layout, chain.getHeadLayerId(), Layers.EMPTY, null, null, !point.localOnly());
     }
 
     static StoredBackup captureBranch(
@@ -142,7 +176,9 @@ public record StoredBackup(
                 keep.tracksDeletion(),
                 keep.keepsFork() ? fork.snapshot().describeAsFork() : null,
                 null,
-                HoldRecord.NONE);
+                HoldRecord.NONE,
+                snapshot.lineage(),
+                null);
         return new StoredBackup(
                 label, layout, newest.layerId(), fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));
     }
@@ -167,7 +203,8 @@ public record StoredBackup(
         if (deletion != null
                 && deletion.previousEpoch() == layout.getDeletionEpoch()
                 && label.epoch() <= deletion.epoch()) {
-            return withDeletedGroup(deletion.labels(), deletion.epoch(), false);
+            StoredBackup ended = withDeletedGroup(deletion.labels(), deletion.epoch(), false);
+            return deletion.purgesPoints() && isScheduled() ? ended.withDelayedDeletion() : ended;
         }
         // Without a record, this region has skipped the deletion, or the group was on the losing side of a split.
         return known != null ? this : withDeletedGroup(label.spec().labels(), label.epoch(), true);
@@ -229,7 +266,7 @@ public record StoredBackup(
                         && forkLayerId != Layers.EMPTY
                         && !label.forkSnapshot().equals(Snapshot.INITIAL.id())
                         && withKnownChangeList(requests).label.changeList() == Backup.ChangeList.EXACT
-                ? new Backup.Fork(layout.spec(), layout.diskNames())
+                ? new Backup.Fork(layout.spec(), layout.diskNames(), null)
                 : null;
     }
 
@@ -239,11 +276,12 @@ public record StoredBackup(
     }
 
     StoredBackup withLayout(Layout newLayout) {
-        return new StoredBackup(label.withSpec(newLayout.spec()), newLayout, layerId, forkLayerId, forkDiskNames);
+        return new StoredBackup(
+                label.withSpec(newLayout.spec()), newLayout, layerId, forkLayerId, forkDiskNames, timers, awaitsCopy);
     }
 
     StoredBackup withForkLayer(long newForkLayerId) {
-        return new StoredBackup(label, layout, layerId, newForkLayerId, null);
+        return new StoredBackup(label, layout, layerId, newForkLayerId, null, timers, awaitsCopy);
     }
 
     StoredBackup withLostRanges(List<LostRange> ranges) {
@@ -254,7 +292,48 @@ public record StoredBackup(
         return withLabel(label.withHolds(held, label.holdRecord()));
     }
 
+    /** A changed lock is counted anew. */
     StoredBackup withLabel(Backup newLabel) {
-        return new StoredBackup(newLabel, layout, layerId, forkLayerId, forkDiskNames);
+        boolean hasSameLock =
+                newLabel.holdRecord().lockEndMillis() == label.holdRecord().lockEndMillis()
+                        && newLabel.holdRecord().lockRemainingMillis()
+                                == label.holdRecord().lockRemainingMillis();
+        BackupTimers newTimers = hasSameLock || timers == null ? timers : timers.withLockEnd(null);
+        return new StoredBackup(newLabel, layout, layerId, forkLayerId, forkDiskNames, newTimers, awaitsCopy);
+    }
+
+    StoredBackup withTimers(BackupTimers newTimers) {
+        return new StoredBackup(label, layout, layerId, forkLayerId, forkDiskNames, newTimers, awaitsCopy);
+    }
+
+    StoredBackup withoutAwaitedCopy() {
+        return new StoredBackup(label, layout, layerId, forkLayerId, forkDiskNames, timers, false);
+    }
+
+    StoredBackup withDelayedDeletion() {
+        return withLabel(label.withRetention(PointSchedule.REMOVAL_DELAY.toMillis(), label.supersededTimeMillis()));
+    }
+
+    public boolean isScheduled() {
+        return label.cause() == Backup.Cause.SCHEDULE;
+    }
+
+    /** Returns the position of this recovery point or, for another backup that has a lineage, of the last point before it. */
+    public Lineage.Position getPosition() {
+        return requireNonNull(label.lineage(), "a recovery point has a lineage").getNewest();
+    }
+
+    public boolean descendsFrom(StoredBackup point) {
+        return label.lineage() != null && label.lineage().includesPoint(point.getPosition());
+    }
+
+    /** Returns this backup as the base of another backup's copy, under an ID that both regions derive. */
+    public SnapshotChain.Retained toCopyBase() {
+        UUID baseId =
+                UUID.nameUUIDFromBytes((label.id() + " " + label.sealTimeMillis()).getBytes(StandardCharsets.UTF_8));
+        return new SnapshotChain.Retained(
+                new Snapshot(baseId, null, label.epoch(), label.sealTimeMillis(), layout),
+                layerId,
+                SnapshotChain.NEVER);
     }
 }

@@ -8,6 +8,7 @@ import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import io.micrometer.core.instrument.Gauge;
@@ -39,6 +40,15 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                             group -> group.stall() != null && group.stall().kind() == kind),
                     "kind",
                     formatLabel(kind));
+        }
+        for (RecoveryPointStatus.Condition condition : RecoveryPointStatus.Condition.values()) {
+            registerGauge(
+                    "recovery.point.groups",
+                    "Groups with scheduled recovery points that this node leads, by the condition of those points",
+                    sample -> sample.countGroups(group -> group.recoveryPoints() != null
+                            && group.recoveryPoints().condition() == condition),
+                    "condition",
+                    formatLabel(condition));
         }
         for (Protection protection : Protection.values()) {
             registerGauge(

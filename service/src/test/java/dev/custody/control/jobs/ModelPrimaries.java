@@ -140,7 +140,8 @@ final class ModelPrimaries implements GroupClient {
                         1,
                         null,
                         0,
-                        0);
+                        0,
+                        null);
             case GroupRequest.GetResyncProgress _ ->
                 new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);

@@ -74,6 +74,7 @@ final class SampleGaugesTest {
                 1,
                 new PeerBranchStatus(branchAgeSeconds, 0, 4096, 0, null),
                 0,
-                0);
+                0,
+                null);
     }
 }

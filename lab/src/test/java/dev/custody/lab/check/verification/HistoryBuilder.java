@@ -149,7 +149,8 @@ final class HistoryBuilder {
                 null,
                 peerBranch,
                 0,
-                false);
+                false,
+                null);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }
 

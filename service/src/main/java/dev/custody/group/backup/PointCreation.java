@@ -1,0 +1,111 @@
+package dev.custody.group.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.Refusal;
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.model.Backup;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Takes recovery points, on an operator's request and by the group's schedule. */
+public final class PointCreation {
+    private final PrimaryContext context;
+    private final GroupMirror mirror;
+
+    /** The wall-clock time at which a limit refused the latest scheduled point; null if that was taken. */
+    private @Nullable Long refusalTimeMillis;
+
+    PointCreation(PrimaryContext context, GroupMirror mirror) {
+        this.context = context;
+        this.mirror = mirror;
+    }
+
+    public void createManualPoint(AttemptRun run, JobTarget target) {
+        Refusal refusal =
+                new ChangeRules(context).checkRecoveryPoint(run.attempt().expectedEpoch(), Backup.Cause.MANUAL);
+        if (run.refuseIfPresent(refusal, null)) {
+            return;
+        }
+        String backupId = run.attempt().dryRun() ? null : context.generateBackupId();
+        String message = backupId == null ? "a backup would be created" : "created backup " + backupId;
+        run.finish(
+                new CommandResult(Outcome.DONE, null, message, getEpoch(), null, backupId),
+                entry -> new GroupCommand.CreateRecoveryPoint(
+                        entry,
+                        requireNonNull(backupId),
+                        context.getRegions().localRegion(),
+                        entry.timeMillis(),
+                        target.expireAfterSeconds() == null ? null : target.expireAfterSeconds() * 1_000,
+                        target.localOnly(),
+                        target.localOnly() ? null : generateSnapshotId()));
+    }
+
+    boolean isRefusedByLimit() {
+        return refusalTimeMillis != null;
+    }
+
+    void advance() {
+        GroupState state = context.getProposed();
+        if (state.getPoints().listSchedules().isEmpty()
+                || !state.getCustody().current().isActive()) {
+            refusalTimeMillis = null;
+            return;
+        }
+        long timeMillis = context.getLoop().getWallClockMillis();
+        if (!isPointDue(timeMillis)) {
+            return;
+        }
+        Refusal refusal = new ChangeRules(context).checkRecoveryPoint(getEpoch(), Backup.Cause.SCHEDULE);
+        refusalTimeMillis = refusal != null && refusal.reason() == RefusalReason.LIMIT_EXCEEDED ? timeMillis : null;
+        if (refusal == null) {
+            context.propose(new GroupCommand.CreateRecoveryPoint(
+                    null,
+                    context.generateBackupId(),
+                    context.getRegions().localRegion(),
+                    timeMillis,
+                    null,
+                    false,
+                    generateSnapshotId()));
+        }
+    }
+
+    /** An unchanged group needs a point only to replace one whose deletion has been requested. */
+    private boolean isPointDue(long timeMillis) {
+        if (refusalTimeMillis != null) {
+            return hasPeriodEnded(refusalTimeMillis, timeMillis);
+        }
+        StoredBackup newest = context.getProposed().getPoints().findNewestScheduled();
+        return newest == null
+                || (hasPeriodEnded(newest.label().sealTimeMillis(), timeMillis)
+                        && (newest.label().epoch() != getEpoch()
+                                || newest.label().retentionMillis() != null
+                                || context.getProposed()
+                                        .hasContentChangedAfter(
+                                                newest.getPosition().logIndex())));
+    }
+
+    private boolean hasPeriodEnded(long earlierMillis, long timeMillis) {
+        return context.getProposed().getPoints().listSchedules().stream()
+                .anyMatch(schedule -> schedule.separatesTimes(context.getGroupName(), earlierMillis, timeMillis));
+    }
+
+    /** Returns null while the mirror is behind. The point is then copied later. */
+    private @Nullable UUID generateSnapshotId() {
+        return mirror.getSender().canMirrorNewPoint(mirror.findPeerReport()) ? context.generateId() : null;
+    }
+
+    private long getEpoch() {
+        return context.getProposed().getCustody().current().epoch();
+    }
+}

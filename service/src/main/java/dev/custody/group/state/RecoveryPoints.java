@@ -1,0 +1,177 @@
+package dev.custody.group.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.custody.PeerRecord;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.Snapshot;
+import dev.custody.mirror.SnapshotChain;
+import dev.custody.model.Backup;
+import dev.custody.model.Lineage;
+import dev.custody.model.Names;
+import dev.custody.model.PointSchedule;
+import dev.custody.storage.Layers;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A group's recovery points in one region, in relation to its live history. */
+public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
+    /** Leaves room above a spec's limit for held points, those of a side that stood down, and delayed removals. */
+    public static final int MAX_SCHEDULED_COUNT = 2 * PointSchedule.MAX_POINT_COUNT;
+
+    public static final int MAX_MANUAL_COUNT = 1_000;
+
+    /** A lineage keeps this many epochs even if this region stores no point of them, because the peer may. */
+    private static final int MIN_LINEAGE_EPOCH_COUNT = 8;
+
+    private static final Comparator<StoredBackup> LOG_ORDER = Comparator.comparing(StoredBackup::getPosition);
+
+    /** Returns no schedule for a deleted group or a drill. */
+    public List<PointSchedule> listSchedules() {
+        Layout layout = chain.getLayout();
+        return layout == null
+                        || layout.spec().describesDeletedGroup()
+                        || Names.isDrillName(layout.spec().name())
+                ? List.of()
+                : layout.spec().recoveryPoints();
+    }
+
+    /** Lists the manual and scheduled points of all histories, by epoch and then in log order. */
+    public List<StoredBackup> listPoints() {
+        return streamPoints().sorted(LOG_ORDER).toList();
+    }
+
+    /** Returns whether the region's disks descend from {@code point}. */
+    public boolean isAncestor(StoredBackup point) {
+        Lineage lineage = chain.getLineage();
+        return lineage != null && lineage.includesPoint(point.getPosition());
+    }
+
+    /** Returns the newest scheduled point from which the disks descend or, without one, of any history. */
+    public @Nullable StoredBackup findNewestScheduled() {
+        return streamPoints()
+                .filter(StoredBackup::isScheduled)
+                .max(Comparator.comparing(this::isAncestor).thenComparing(LOG_ORDER))
+                .orElse(null);
+    }
+
+    /** Returns the point that no retention removes, because the group still has a schedule. */
+    public @Nullable String findPermanentId() {
+        StoredBackup newest = listSchedules().isEmpty() ? null : findNewestScheduled();
+        return newest == null ? null : newest.label().id();
+    }
+
+    /** Returns the point that the delta to {@code snapshot} brings to the standby, if any. */
+    public @Nullable Backup findPointOf(SnapshotChain.Retained snapshot) {
+        return streamPoints()
+                .filter(point -> point.layerId() == snapshot.layerId() && point.awaitsCopy())
+                .map(StoredBackup::label)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether a delta of the mirror may still bring {@code point} to the standby. */
+    public boolean awaitsDelta(StoredBackup point) {
+        return point.awaitsCopy()
+                && chain.listSnapshots().stream().skip(1).anyMatch(snapshot -> snapshot.layerId() == point.layerId());
+    }
+
+    /** Returns the newest point that only a copy can bring to the peer. */
+    public @Nullable StoredBackup findNewestUncopied() {
+        return streamPoints()
+                .filter(point -> point.awaitsCopy() && !awaitsDelta(point))
+                .max(LOG_ORDER)
+                .orElse(null);
+    }
+
+    /** Returns the layer of the newest other point from which {@code point} descends, or {@link Layers#EMPTY}. */
+    public long findPreviousLayerId(StoredBackup point) {
+        return streamPoints()
+                .filter(other -> other.layerId() != point.layerId() && point.descendsFrom(other))
+                .max(LOG_ORDER)
+                .map(StoredBackup::layerId)
+                .orElse(Layers.EMPTY);
+    }
+
+    public int countPoints(Backup.Cause cause) {
+        return (int)
+                streamPoints().filter(point -> point.label().cause() == cause).count();
+    }
+
+    public static int getMaxCount(Backup.Cause cause) {
+        return cause == Backup.Cause.SCHEDULE ? MAX_SCHEDULED_COUNT : MAX_MANUAL_COUNT;
+    }
+
+    /**
+     * Returns the scheduled points whose retention begins at {@code elapsedMillis}. A point is the latest state until the next one
+     * is taken, so its retention begins then, or when the schedule ends. Otherwise the first write after an idle period would expire
+     * the last point that precedes it.
+     */
+    List<StoredBackup> supersedePoints(long elapsedMillis) {
+        List<StoredBackup> points =
+                listPoints().stream().filter(StoredBackup::isScheduled).toList();
+        List<StoredBackup> superseded = new ArrayList<>();
+        for (int index = 0; index < points.size(); index++) {
+            StoredBackup point = points.get(index);
+            Backup label = point.label();
+            BackupTimers timers = requireNonNull(point.timers());
+            if (label.supersededTimeMillis() == null && index + 1 < points.size()) {
+                long successorTimeMillis = points.get(index + 1).label().sealTimeMillis();
+                superseded.add(point.withLabel(label.withRetention(label.retentionMillis(), successorTimeMillis))
+                        .withTimers(timers.withSupersession(elapsedMillis)));
+            } else if (timers.supersededMillis() == null
+                    && (label.supersededTimeMillis() != null || listSchedules().isEmpty())) {
+                superseded.add(point.withTimers(timers.withSupersession(elapsedMillis)));
+            }
+        }
+        return superseded;
+    }
+
+    void extendLineage(Lineage.Position position) {
+        Lineage lineage = chain.getLineage();
+        List<Lineage.Position> positions = new ArrayList<>(lineage == null ? List.of() : lineage.positions());
+        positions.removeIf(earlier -> earlier.epoch() == position.epoch());
+        positions.add(position);
+        positions
+                .subList(0, Math.max(0, positions.size() - MIN_LINEAGE_EPOCH_COUNT))
+                .removeIf(earlier ->
+                        streamPoints().noneMatch(point -> point.label().epoch() == earlier.epoch()));
+        chain.setLineage(new Lineage(positions));
+    }
+
+    /** Labels the standby's newest snapshot, which has arrived as {@code completed}, if that is a point. */
+    void addMirroredPoint(Snapshot completed) {
+        Backup label = completed.point();
+        if (label != null
+                && backups.findBackup(label.id()) == null
+                && countPoints(label.cause()) < getMaxCount(label.cause())) {
+            backups.addBackup(new StoredBackup(
+                    label.withLostRanges(List.of()),
+                    requireNonNull(completed.layout()),
+                    chain.getNewest().layerId(),
+                    Layers.EMPTY,
+                    null));
+            if (label.held()) {
+                backups.inheritHoldFromPeer(label.id());
+            }
+        }
+    }
+
+    /** A standby at its fork has adopted its snapshot from a branch, which retains no points. */
+    void confirmMirroredPoint(PeerRecord standby) {
+        SnapshotChain.Retained acknowledged =
+                chain.findSnapshot(standby.snapshotIds().getLast());
+        Backup point = acknowledged == null || standby.atFork() ? null : findPointOf(acknowledged);
+        if (point != null) {
+            backups.endAwaitedCopy(point.id());
+        }
+    }
+
+    private Stream<StoredBackup> streamPoints() {
+        return backups.getEntries().stream()
+                .filter(backup -> backup.label().cause().isRecoveryPoint());
+    }
+}
