@@ -9,12 +9,16 @@ import dev.custody.model.Backup;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Follows both regions' lists of scheduled points, and checks their content, their times, their removal and their selection. */
@@ -22,7 +26,7 @@ final class PointOracle {
     static final GroupRequest.GetDetail LIST_REQUEST = new GroupRequest.GetDetail(null, true, List.of());
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    private record Listing(long requestMillis, long logIndex, Map<String, Backup> points) {}
+    private record Listing(long logIndex, Map<String, Backup> points) {}
 
     private record Copy(String regionName, String pointId) {}
 
@@ -31,7 +35,7 @@ final class PointOracle {
     private final BackupCatalog contents;
     private final long minKeepMillis;
     private final Map<String, Listing> listingsByRegionName = new HashMap<>();
-    private final Map<Copy, Long> minArrivalMillis = new HashMap<>();
+    private final Set<Copy> listedCopies = new HashSet<>();
     private final Map<Copy, Long> removalMillis = new HashMap<>();
     private final NavigableMap<Long, Integer> versionCountsByMillis = new TreeMap<>();
     private boolean hasWrongClock;
@@ -120,7 +124,7 @@ final class PointOracle {
         return hasLackedSpace
                 || deployment.sites.stream()
                         .allMatch(site -> listPoints(site).stream()
-                                .allMatch(point -> minArrivalMillis.containsKey(new Copy(
+                                .allMatch(point -> listedCopies.contains(new Copy(
                                         deployment.getPeer(site).region().getName(), point.id()))));
     }
 
@@ -136,6 +140,22 @@ final class PointOracle {
                         });
     }
 
+    /** Returns a lower bound on the time at which {@code point} stopped being the newest. Its content gives one without any clock. */
+    private long computeMinSupersessionMillis(Backup point) {
+        if (!hasWrongClock) {
+            return Objects.requireNonNullElse(point.supersededTimeMillis(), point.sealTimeMillis())
+                    - SimulatedEventLoop.WALL_CLOCK_ORIGIN_MILLIS;
+        }
+        int versionNumber = contents.wasRead(point.id())
+                ? contents.getContent(point.id()).version().getNumber()
+                : 0;
+        return versionCountsByMillis.entrySet().stream()
+                .filter(entry -> entry.getValue() <= versionNumber)
+                .mapToLong(Map.Entry::getKey)
+                .max()
+                .orElse(0);
+    }
+
     private void pollRegions() {
         Scheduler scheduler = deployment.scheduler;
         long requestMillis = scheduler.getTimeMillis();
@@ -144,16 +164,16 @@ final class PointOracle {
             site.region()
                     .callGroup(versions.getGroupName(), LIST_REQUEST)
                     .thenAccept(detail -> scheduler.schedule(
-                            Duration.ZERO, () -> recordListing(site.region().getName(), requestMillis, detail)));
+                            Duration.ZERO, () -> recordListing(site.region().getName(), detail)));
         }
         scheduler.schedule(POLL_INTERVAL, this::pollRegions);
     }
 
     private Listing getListing(String regionName) {
-        return listingsByRegionName.getOrDefault(regionName, new Listing(0, 0, Map.of()));
+        return listingsByRegionName.getOrDefault(regionName, new Listing(0, Map.of()));
     }
 
-    private void recordListing(String regionName, long requestMillis, GroupReply.Detail detail) {
+    private void recordListing(String regionName, GroupReply.Detail detail) {
         Listing previous = getListing(regionName);
         if (detail.logIndex() < previous.logIndex()) {
             return;
@@ -162,9 +182,7 @@ final class PointOracle {
         detail.backups().stream()
                 .filter(backup -> backup.cause() == Backup.Cause.SCHEDULE)
                 .forEach(point -> points.put(point.id(), point));
-        points.keySet()
-                .forEach(pointId ->
-                        minArrivalMillis.putIfAbsent(new Copy(regionName, pointId), previous.requestMillis()));
+        points.keySet().forEach(pointId -> listedCopies.add(new Copy(regionName, pointId)));
         assertThat(points.isEmpty() && !previous.points().isEmpty())
                 .as("%s has lost its newest point", regionName)
                 .isFalse();
@@ -172,11 +190,12 @@ final class PointOracle {
         for (String pointId : previous.points().keySet()) {
             var copy = new Copy(regionName, pointId);
             if (!points.containsKey(pointId) && removalMillis.put(copy, nowMillis) == null && !hasLackedSpace) {
-                assertThat(nowMillis - minArrivalMillis.get(copy))
-                        .as("lifetime of %s", copy)
+                assertThat(nowMillis
+                                - computeMinSupersessionMillis(previous.points().get(pointId)))
+                        .as("retention of %s", copy)
                         .isGreaterThanOrEqualTo(minKeepMillis);
             }
         }
-        listingsByRegionName.put(regionName, new Listing(requestMillis, detail.logIndex(), points));
+        listingsByRegionName.put(regionName, new Listing(detail.logIndex(), points));
     }
 }

@@ -45,6 +45,7 @@ class ScheduledPointTest {
 
     @Test
     void copiesThePointsOfACutAfterTheCatchUpAndAgainstEachOther() {
+        fixture.writePoint();
         pair.cutLink();
         List<Point> points = List.of(
                 fixture.writePoint(),
