@@ -11,6 +11,7 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StateSize;
+import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.Placement;
@@ -49,7 +50,7 @@ final class GroupReplica implements StateMachine {
         this.arrivalTimes = new ArrivalTimes(shard.context().loop());
         this.shard = shard;
         recordSize(encodedState);
-        recordBranchSize();
+        recordDiscardableSize();
         layers.setStagingLayerSource(() -> {
             SnapshotChain destination = state.findDeltaDestination();
             SnapshotChain.Staging staging = destination == null ? null : destination.getStaging();
@@ -92,7 +93,7 @@ final class GroupReplica implements StateMachine {
             // The writes that a takeover recovers from a backup are older than its entry.
             writeTimes.recordChain(command instanceof GroupCommand.TakeOver ? null : arrivalMillis);
             layers.retainLayers(state.listRetainedLayerIds());
-            recordBranchSize();
+            recordDiscardableSize();
             if (addsOrDropsSpec(command)) {
                 recordSize(state.encode());
             }
@@ -184,12 +185,21 @@ final class GroupReplica implements StateMachine {
         }
     }
 
-    private void recordBranchSize() {
+    private void recordDiscardableSize() {
         PeerBranch branch = state.getBranch();
+        List<Long> pointLayerIds = state.getPoints().listThinnablePoints().stream()
+                .map(StoredBackup::layerId)
+                .toList();
+        long pointBytes = pointLayerIds.isEmpty()
+                ? 0
+                : layers.estimateStoredBytes(pointLayerIds, state.getChain().getHeadLayerId());
         shard.space()
                 .recordDiscardableBytes(
                         groupId,
-                        branch.awaitsAdoption() || branch.belongsToBackup() ? 0 : branch.estimateDataBytes(layers));
+                        pointBytes
+                                + (branch.awaitsAdoption() || branch.belongsToBackup()
+                                        ? 0
+                                        : branch.estimateDataBytes(layers)));
     }
 
     private void recordSize(byte[] encodedState) {

@@ -8,6 +8,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.PointSchedule;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class PointOracle {
     private final Set<Copy> listedCopies = new HashSet<>();
     private final Map<Copy, Long> removalMillis = new HashMap<>();
     private final NavigableMap<Long, Integer> versionCountsByMillis = new TreeMap<>();
+    private long skippedMillis;
     private boolean hasWrongClock;
     private boolean hasLackedSpace;
 
@@ -51,6 +53,10 @@ final class PointOracle {
 
     void recordClockStep() {
         hasWrongClock = true;
+    }
+
+    void recordSkippedTime(Duration duration) {
+        skippedMillis += duration.toMillis();
     }
 
     void recordSpaceShortage() {
@@ -186,10 +192,13 @@ final class PointOracle {
         assertThat(points.isEmpty() && !previous.points().isEmpty())
                 .as("%s has lost its newest point", regionName)
                 .isFalse();
-        long nowMillis = deployment.scheduler.getTimeMillis();
+        long nowMillis = deployment.scheduler.getTimeMillis() + skippedMillis;
         for (String pointId : previous.points().keySet()) {
             var copy = new Copy(regionName, pointId);
-            if (!points.containsKey(pointId) && removalMillis.put(copy, nowMillis) == null && !hasLackedSpace) {
+            if (!points.containsKey(pointId)
+                    && removalMillis.put(copy, nowMillis) == null
+                    && !hasLackedSpace
+                    && skippedMillis < PointSchedule.REMOVAL_DELAY.toMillis()) {
                 assertThat(nowMillis
                                 - computeMinSupersessionMillis(previous.points().get(pointId)))
                         .as("retention of %s", copy)

@@ -197,6 +197,7 @@ final class ScheduledPointSimulation implements SeededRun {
     /** A point that replaces a deleted one starts the retention of another, so one period is not enough. */
     private void checkExpiry() {
         for (int round = 0; round < 4; round++) {
+            oracle.recordSkippedTime(Duration.ofDays(2));
             deployment.sites.forEach(site -> site.region()
                     .listNodes()
                     .forEach(node -> node.getProcess().loop().skipTime(Duration.ofDays(2))));

@@ -45,7 +45,7 @@ class ScheduledPointTest {
 
     @Test
     void copiesThePointsOfACutAfterTheCatchUpAndAgainstEachOther() {
-        fixture.writePoint();
+        fixture.writePoint(north, fixture.disk, DISK_BYTES);
         pair.cutLink();
         List<Point> points = List.of(
                 fixture.writePoint(),

@@ -12,6 +12,7 @@ public final class GroupBackups {
     private final BackupExpiry expiry;
     private final PointCreation creation;
     private final PointCopies copies;
+    private final PointThinning thinning;
     private final PointDescriber describer;
 
     public GroupBackups(PrimaryContext context, GroupMirror mirror) {
@@ -20,6 +21,7 @@ public final class GroupBackups {
         expiry = new BackupExpiry(context, mirror);
         creation = new PointCreation(context, mirror);
         copies = new PointCopies(context, mirror);
+        thinning = new PointThinning(context, mirror, expiry);
         describer = new PointDescriber(context, expiry, creation);
     }
 
@@ -53,6 +55,7 @@ public final class GroupBackups {
         deletions.removeExpiredVotes(nowMillis);
         creation.advance();
         expiry.advance();
+        thinning.advance();
         copies.queueNextCopy();
     }
 }

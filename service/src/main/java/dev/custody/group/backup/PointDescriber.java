@@ -1,5 +1,6 @@
 package dev.custody.group.backup;
 
+import dev.custody.group.primary.PointSpace;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.BackupCopies;
 import dev.custody.group.state.GroupState;
@@ -70,6 +71,9 @@ public final class PointDescriber {
     }
 
     private RecoveryPointStatus.Condition computeCondition() {
+        if (new PointSpace(context).refusesGrowth()) {
+            return RecoveryPointStatus.Condition.REFUSING_WRITES;
+        }
         if (creation.isRefusedByLimit()) {
             return RecoveryPointStatus.Condition.LIMIT_EXCEEDED;
         }

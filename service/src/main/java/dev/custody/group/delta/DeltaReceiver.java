@@ -1,6 +1,7 @@
 package dev.custody.group.delta;
 
 import dev.custody.custody.RegionCustody;
+import dev.custody.group.primary.PointSpace;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.StateLimits;
@@ -76,7 +77,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
 
     /** One full member does not count: it refuses chunks only until it has left the in-sync set. */
     public boolean hasSpace() {
-        return context.getLog().getAvailableBytes() > 0;
+        return context.getLog().getAvailableBytes() > 0 && !new PointSpace(context).refusesGrowth();
     }
 
     /**

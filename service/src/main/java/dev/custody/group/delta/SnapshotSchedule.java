@@ -27,12 +27,13 @@ record SnapshotSchedule(PrimaryContext context, DeltaRules rules, SourceDamage d
         if (!custody.current().isActive()) {
             return false;
         }
-        // Even an empty delta tells a standby of a new epoch, or ends the resync of one that has adopted every write.
+        // Even an empty delta tells a standby of a new epoch or point, or ends a resync that has adopted every write.
         boolean isNewestMirrored = newest.layerId() == base.layerId();
         if (!rules.targetsBranch()
                 && (newest.snapshot().epoch() != custody.current().epoch()
                         || (isNewestMirrored
-                                && Objects.requireNonNull(custody.peer()).atFork()))) {
+                                && (Objects.requireNonNull(custody.peer()).atFork()
+                                        || !Objects.equals(newest.snapshot().lineage(), chain.getLineage()))))) {
             return true;
         }
         boolean hasUnsentSnapshot = chain.hasUnacknowledgedSnapshot() && !isNewestMirrored;

@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.peer.LagControl;
+import dev.custody.group.primary.PointSpace;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
@@ -233,7 +234,7 @@ public final class DiskWriter {
     private @Nullable DiskError proposeWrite(
             GroupRequest.Write request, QueuedWrite queued, @Nullable PartialBlockPrefetch prefetch) {
         if (request.data() != null) {
-            if (!context.getLog().requestSpace(request.length())) {
+            if (!context.getLog().requestSpace(request.length()) || new PointSpace(context).refusesGrowth()) {
                 return DiskError.NO_SPACE;
             }
             shortageStartMillis = null;

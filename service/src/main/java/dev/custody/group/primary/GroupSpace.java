@@ -51,7 +51,12 @@ public final class GroupSpace {
         return Math.max(0, store.getReservedBytes() + 1 - findMinBytes(reservedBytes));
     }
 
-    /** Returns a lower bound on what a shortage would discard, of any group, on each in-sync replica. */
+    /** Returns the size of a volume's reserve. */
+    public long getReserveBytes() {
+        return store.getReservedBytes();
+    }
+
+    /** Returns an estimate of what a shortage would discard, of any group, on each in-sync replica. */
     public long countDiscardableBytes() {
         return memberNames.get().stream()
                 .mapToLong(ledger::getDiscardableBytes)

@@ -14,6 +14,7 @@ import dev.custody.storage.Layers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,29 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
                 .filter(StoredBackup::isScheduled)
                 .max(Comparator.comparing(this::isAncestor).thenComparing(LOG_ORDER))
                 .orElse(null);
+    }
+
+    /** Like {@link #findNewestScheduled}. */
+    public @Nullable StoredBackup findOldestScheduled() {
+        return streamPoints()
+                .filter(StoredBackup::isScheduled)
+                .min(Comparator.comparing(this::isAncestor).reversed().thenComparing(LOG_ORDER))
+                .orElse(null);
+    }
+
+    /** Lists the points that a shortage of space removes unless they are in use, by epoch and then in log order. */
+    public List<StoredBackup> listThinnablePoints() {
+        RetentionClock.Shortage shortage = backups.getClock().findShortage();
+        List<String> keptIds = new ArrayList<>(shortage == null ? List.of() : shortage.keptIds());
+        Stream.of(findOldestScheduled(), findNewestScheduled())
+                .filter(Objects::nonNull)
+                .forEach(point -> keptIds.add(point.label().id()));
+        return streamPoints()
+                .filter(point -> point.isScheduled()
+                        && !point.label().isHeldOrLocked()
+                        && !keptIds.contains(point.label().id()))
+                .sorted(LOG_ORDER)
+                .toList();
     }
 
     /** Returns the point that no retention removes, because the group still has a schedule. */

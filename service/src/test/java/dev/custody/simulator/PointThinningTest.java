@@ -1,0 +1,127 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static dev.custody.simulator.PointFixture.DISK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Protection;
+import dev.custody.model.RecoveryPointStatus.Condition;
+import dev.custody.simulator.PointFixture.Point;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PointThinningTest {
+    private final PointFixture fixture = new PointFixture(Duration.ofHours(2));
+    private final PairFixture pair = fixture.pair;
+    private final Site north = fixture.north;
+    private final long reserveBytes =
+            pair.findPrimary(north).getProcess().store().getReservedBytes();
+
+    @Test
+    void keepsTheCleanPointsOfAnOverwrittenGroupAndRefusesOnlyItsWrites() {
+        String oldestId = fixture.listIds(north).getFirst();
+        Point held = fixture.writePoint();
+        completeJob(north, JobAction.HOLD_BACKUP, JobTarget.selectBackup(held.id()));
+        fixture.writePoint();
+        Point clean = fixture.writePoint();
+        fixture.skipTime(Duration.ofHours(1));
+        Point newest = overwriteDisk(4);
+        north.region().placeGroup("other");
+        north.awaitReply("other", new GroupRequest.ApplySpec(Deployment.createSpec("other", 60_000, false), false));
+
+        setAvailableBytes(north, reserveBytes * 4 / 10);
+
+        assertThat(fixture.listIds(north)).containsExactly(oldestId, held.id(), clean.id(), newest.id());
+        assertThat(fixture.disk.tryWrite()).isEqualTo(DiskError.NO_SPACE);
+        assertThat(new ModelDisk(north, "other", null, new byte[0]).tryWrite()).isNull();
+        assertThat(getCondition(north)).isEqualTo(Condition.REFUSING_WRITES);
+        assertThat(getCondition(fixture.south)).isEqualTo(Condition.OK);
+
+        pair.restartRegion(north, _ -> {});
+        north.awaitStatus(GROUP_NAME);
+        fixture.skipTime(Duration.ofHours(20));
+        fixture.checkContent(north, clean);
+        setAvailableBytes(north, 10 * reserveBytes);
+        assertThat(getCondition(north)).isEqualTo(Condition.THINNED);
+        fixture.skipTime(Duration.ofHours(24));
+        assertThat(getCondition(north)).isEqualTo(Condition.OK);
+        assertThat(north.region().listAuditEvents(GROUP_NAME))
+                .filteredOn(event -> event.action().equals("thin_points"))
+                .hasSize(1);
+    }
+
+    @Test
+    void thinsASmallHistoryOnlyJustBeforeWritesWouldFail() {
+        IntStream.range(0, 4).forEach(_ -> fixture.writePoint());
+        List<String> pointIds = fixture.listIds(north);
+
+        setAvailableBytes(north, reserveBytes * 4 / 10);
+        assertThat(fixture.listIds(north)).isEqualTo(pointIds);
+        setAvailableBytes(north, 0);
+        assertThat(fixture.listIds(north)).containsExactly(pointIds.getFirst(), pointIds.getLast());
+    }
+
+    @Test
+    void freesSpaceForWritesThatExceedTheVolume() {
+        limitCapacity(north, 3 * reserveBytes);
+
+        overwriteDisk((int) (4 * reserveBytes / DISK_BYTES));
+
+        assertThat(getCondition(north)).isEqualTo(Condition.THINNED);
+        assertThat(fixture.listIds(north)).hasSizeGreaterThan(3);
+    }
+
+    @Test
+    void freesSpaceForAResync() {
+        Point fork = overwriteDisk(12);
+        fixture.skipTime(Duration.ofMinutes(2));
+        pair.cutLink();
+        fixture.south.forceTakeover(GROUP_NAME);
+        new ModelDisk(fixture.south, GROUP_NAME, null, fork.content()).writeDenseRange(0, DISK_BYTES);
+        pair.link.healPartitions();
+        limitCapacity(north, reserveBytes + DISK_BYTES / 2);
+
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+
+        pair.awaitMirrored(fixture.south, GROUP_NAME);
+    }
+
+    @Test
+    void stopsTheMirrorOfALargeHistoryBeforeTheStandbyIsFull() {
+        overwriteDisk(4);
+
+        setAvailableBytes(fixture.south, reserveBytes * 4 / 10);
+
+        assertThat(north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.STANDBY_FULL);
+    }
+
+    private Point overwriteDisk(int passCount) {
+        return IntStream.range(0, passCount)
+                .mapToObj(_ -> fixture.writePoint(north, fixture.disk, DISK_BYTES))
+                .toList()
+                .getLast();
+    }
+
+    private static void limitCapacity(Site site, long freeBytes) {
+        site.region()
+                .listNodes()
+                .forEach(node ->
+                        node.getVolume().setCapacityBytes(node.getVolume().getAllocatedBytes() + freeBytes));
+    }
+
+    private void setAvailableBytes(Site site, long byteCount) {
+        site.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(reserveBytes + byteCount));
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+    }
+
+    private static Condition getCondition(Site site) {
+        return site.awaitStatus(GROUP_NAME).recoveryPoints().condition();
+    }
+}
