@@ -3,7 +3,10 @@ import assert from 'node:assert/strict';
 import { findButton, listSuccessTexts, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
-const { cluster, testPage } = await startSuite([{ name: 'orders' }]);
+const { cluster, testPage } = await startSuite([
+  { name: 'orders' },
+  { name: 'ledger', recovery_points: [{ every: '5s', keep: '1h' }] },
+]);
 
 /** Follows the first link of the Backups page, and returns the backup's ID. @param {import('playwright-core').Page} page */
 async function openBackup(page) {
@@ -26,6 +29,33 @@ testPage('shows a copy that another client has started, until it has arrived', '
   await waitForText(page, 'Stored in south');
   await page.getByText('A copy from north is running.').waitFor({ state: 'detached' });
 });
+
+testPage(
+  'shows an overwrite among the recovery points, and restores the point before it',
+  'groups?id=ledger',
+  async (page) => {
+    const card = page.getByRole('region', { name: 'Recovery points in north' });
+    await card.waitFor();
+    await cluster.writeDisks([{ region: 'north', group: 'ledger', byteCount: 8 << 20 }]);
+    await card
+      .getByTitle(/up to [0-9.]+ MiB changed/)
+      .first()
+      .waitFor();
+    await card.getByTitle('the oldest').click();
+    const pointId = await card.getByRole('link').innerText();
+    await saveScreenshots(page, 'recovery-points');
+    await findButton(page, 'Restore in place…').click();
+    await page.getByLabel('Type ledger to confirm').fill('ledger');
+    await findButton(page, 'Restore in place').click();
+    await card.locator('.notice.good').waitFor();
+    const { backups } = await cluster.runCommand('backup', 'list', 'ledger');
+    assert.deepEqual(
+      backups.map((/** @type {Schema<'BackupView'>} */ backup) => backup.replaced_by),
+      [pointId],
+    );
+    await cluster.runCommand('backup', 'delete', backups[0].id, '--yes');
+  },
+);
 
 testPage('links a restore to the new group, also on its job’s page', 'backups', async (page) => {
   await openBackup(page);

@@ -61,7 +61,7 @@ export class Cluster {
 
   /**
    * Creates groups that, by default, are active in north and have the disk `data`.
-   * @param {({name: string} & Partial<Schema<'GroupFile.Group'>>)[]} groups
+   * @param {({name: string} & {[key in keyof Schema<'GroupFile.Group'>]?: unknown})[]} groups
    */
   async createGroups(groups) {
     const servers = [{ name: 'db', disks: [{ name: 'data', size: '1GiB' }] }];

@@ -111,6 +111,11 @@ export class RegionClient {
     return this.#callApi('/backups');
   }
 
+  /** @param {string} name @returns {Promise<Schema<'BackupList'>>} */
+  listScheduledPoints(name) {
+    return this.#callApi('/backups/query?ignore_missing=true&cause=schedule', { names: [name] });
+  }
+
   /** @param {string} id @returns {Promise<Schema<'BackupView'> | null>} */
   findBackup(id) {
     return this.#findItem('backups', id);

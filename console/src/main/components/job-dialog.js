@@ -67,7 +67,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       request_id: requestId,
       action: proposal.action,
       ...('backups' in proposal
-        ? { backups: { ids: names, created_by: null, selector: {}, empty: false, confirmed_ids: null } }
+        ? { backups: { ids: names, created_by: null, selector: {}, empty: false, cause: null, confirmed_ids: null } }
         : { groups: { names, selector: {}, split: false, all: false } }),
       target: {
         backup_id: proposal.backupId ?? null,
@@ -83,6 +83,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         local_only: false,
         hold_until_millis: null,
         hold_seconds: needsDays ? Number(dayText) * SECONDS_PER_DAY : null,
+        at: null,
       },
       ...(epochs && { confirmed_groups: epochs }),
       dry_run: dryRun,

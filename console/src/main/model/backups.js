@@ -33,3 +33,29 @@ export function mayLeaveCopy(jobs) {
         (id ? doneIds.has(id) : doneGroups.has(group))),
   );
 }
+
+/** The shortest period of a schedule. A manual point can follow another so closely that its rate would be noise. */
+const MIN_INTERVAL_MILLIS = 5_000;
+
+/** `changedBytes` is null for the oldest point. @typedef {{point: Schema<'BackupView'>, changedBytes: number | null, bytesPerSecond: number}} PointChange */
+
+/** @param {Schema<'BackupView'>} backup */
+export function isRecoveryPoint({ cause }) {
+  return cause === 'manual' || cause === 'schedule';
+}
+
+/** Orders one region's points by time, each with its changes since the previous one. @param {Schema<'BackupView'>[]} points @returns {PointChange[]} */
+export function listPointChanges(points) {
+  const sorted = [...points].sort((first, second) => first.seal_time_millis - second.seal_time_millis);
+  return sorted.map((point, index) => {
+    if (index === 0) {
+      return { point, changedBytes: null, bytesPerSecond: 0 };
+    }
+    const intervalMillis = Math.max(MIN_INTERVAL_MILLIS, point.seal_time_millis - sorted[index - 1].seal_time_millis);
+    return {
+      point,
+      changedBytes: point.diverged_bytes,
+      bytesPerSecond: (1000 * point.diverged_bytes) / intervalMillis,
+    };
+  });
+}

@@ -3,6 +3,7 @@ import { useRegionPolls } from '../api/hooks.js';
 import { Badge, Card, Facts, ItemLink, Notice, ParentLink } from '../components/basics.js';
 import { useJobDialog } from '../components/job-dialog.js';
 import { Page } from '../components/page.js';
+import { isRecoveryPoint } from '../model/backups.js';
 import { formatBytes, formatEnum, formatTime } from '../model/format.js';
 import { isPending } from '../model/jobs.js';
 import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
@@ -154,7 +155,7 @@ function LabelCard({ backup }) {
         'Compared with': backup.replaced_by ? h(ItemLink, { section: 'backups', id: backup.replaced_by }) : defaultBase,
         Diverged: formatBytes(backup.diverged_bytes),
         Differing:
-          backup.differing_bytes === null && backup.cause !== 'manual'
+          backup.differing_bytes === null && !isRecoveryPoint(backup)
             ? 'Not compared yet'
             : formatBytes(backup.differing_bytes),
         Disks: disks.map((disk) => `${disk.name} (${formatBytes(disk.size_bytes)})`).join(', '),

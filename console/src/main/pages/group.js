@@ -30,6 +30,7 @@ import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { buildTimeline, isTruncated, MAX_EVENT_COUNT } from '../model/timeline.js';
 import { formatLink } from '../routes.js';
 import { createBackupProposal } from './backup-proposals.js';
+import { RecoveryPoints } from './recovery-points.js';
 
 /** @import { Group } from '../model/fleet.js' */
 /** @typedef {Schema<'GroupDetail'> & import('../model/timeline.js').RegionHistory} GroupReport */
@@ -107,6 +108,7 @@ function GroupContent({ session, group, reports, regions, incompleteRegions }) {
         ),
       }),
     ),
+    h(RecoveryPoints, { session, name, details: reports }),
     h(
       'div',
       { class: 'columns' },
@@ -196,6 +198,7 @@ function DefinitionCard({ group, spec }) {
           Lag: formatDuration(group.lagSeconds),
           'Split mirroring': spec.split_mirroring ? 'On' : 'Off',
           Priority: spec.priority,
+          'Recovery points': spec.recovery_points.map(formatSchedule).join(', ') || 'No schedule',
           'IOPS limit': spec.limits?.iops ?? 'None',
           'Bandwidth limit': spec.limits?.bandwidth_bytes ? `${formatBytes(spec.limits.bandwidth_bytes)}/s` : 'None',
           'Automatic takeover': spec.auto_takeover_millis
@@ -207,6 +210,11 @@ function DefinitionCard({ group, spec }) {
       }),
     )
   );
+}
+
+/** @param {Schema<'PointSchedule'>} schedule */
+function formatSchedule({ every_millis: everyMillis, keep_millis: keepMillis }) {
+  return `every ${formatDuration(everyMillis / 1000)} for ${formatDuration(keepMillis / 1000)}`;
 }
 
 /** @param {{reports: GroupReport[], emptyText: string}} props */

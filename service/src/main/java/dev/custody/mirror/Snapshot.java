@@ -1,7 +1,7 @@
 package dev.custody.mirror;
 
 import dev.custody.model.Backup;
-import dev.custody.model.Lineage;
+import dev.custody.model.PointLineage;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
 import java.util.List;
@@ -22,7 +22,7 @@ public record Snapshot(
         @Wire(3) @Stored("epoch") long epoch,
         @Wire(4) @Stored("timeMillis") long timeMillis,
         @Wire(5) @Stored("layout") @Nullable Layout layout,
-        @Wire(6) @Stored("lineage") @Nullable Lineage lineage,
+        @Wire(6) @Stored("lineage") @Nullable PointLineage lineage,
         @Wire(7) @Stored("point") @Nullable Backup point) {
     /** The empty state from which every group starts in both regions. Seeding is an ordinary delta from it. */
     public static final Snapshot INITIAL = new Snapshot(new UUID(0, 0), null, 0, 0, null);

@@ -6,7 +6,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
-import dev.custody.model.Lineage;
+import dev.custody.model.PointLineage;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ public final class SnapshotChain {
     private @Nullable Layout layout;
 
     @Stored("lineage")
-    private @Nullable Lineage lineage;
+    private @Nullable PointLineage lineage;
 
     @Stored("staging")
     private @Nullable Staging staging;
@@ -123,11 +123,11 @@ public final class SnapshotChain {
     }
 
     /** Returns null if the head descends from no recovery point. */
-    public @Nullable Lineage getLineage() {
+    public @Nullable PointLineage getLineage() {
         return lineage;
     }
 
-    public void setLineage(@Nullable Lineage newLineage) {
+    public void setLineage(@Nullable PointLineage newLineage) {
         lineage = newLineage;
     }
 

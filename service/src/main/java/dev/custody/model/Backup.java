@@ -51,7 +51,7 @@ public record Backup(
         @Wire(22) @Stored("fork") @Nullable Fork fork,
         @Wire(23) @Stored("retentionMillis") @Nullable Long retentionMillis,
         @Wire(24) @Stored("holdRecord") HoldRecord holdRecord,
-        @Wire(31) @Stored("lineage") @Nullable Lineage lineage,
+        @Wire(31) @Stored("lineage") @Nullable PointLineage lineage,
         @Wire(32) @Stored("supersededTimeMillis") @Nullable Long supersededTimeMillis) {
     public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
 
@@ -70,7 +70,7 @@ public record Backup(
     public record Fork(
             @Wire(1) @Stored("spec") GroupSpec spec,
             @Wire(2) @Stored("diskNames") List<String> diskNames,
-            @Wire(3) @Stored("lineage") @Nullable Lineage lineage) {}
+            @Wire(3) @Stored("lineage") @Nullable PointLineage lineage) {}
 
     public Backup {
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());

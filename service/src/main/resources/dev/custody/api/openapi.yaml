@@ -1094,7 +1094,6 @@ components:
           description: Null if there has been no write since the group was created or the region was last standby
           type: [integer, 'null']
           format: int64
-        recovery_points: {oneOf: [{$ref: '#/components/schemas/RecoveryPointStatus'}, {type: 'null'}]}
         peer_branch: {oneOf: [{$ref: '#/components/schemas/PeerBranchStatus'}, {type: 'null'}]}
         stored_bytes:
           description: An estimate of the blocks in one replica, with backups and overwritten blocks that are not yet freed
@@ -1103,6 +1102,7 @@ components:
         deleted:
           description: This side holds a deletion, and has no disks. If it survives a resync, the group is deleted in both regions
           type: [boolean, 'null']
+        recovery_points: {oneOf: [{$ref: '#/components/schemas/RecoveryPointStatus'}, {type: 'null'}]}
     RepairProgress:
       type: object
       properties:
@@ -1246,8 +1246,8 @@ components:
         empty: {type: boolean, description: Only the backups that equal their fork in disks and spec}
         cause:
           description: Only the backups of this cause. Without it, scheduled points match only by ID
-          type: string
-          enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, schedule]
+          type: [string, 'null']
+          enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, schedule, null]
         confirmed_ids:
           description: If not null, a new job acts on exactly these backups, and any other match fails unchanged
           type: [array, 'null']

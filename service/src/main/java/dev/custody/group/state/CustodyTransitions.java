@@ -13,8 +13,8 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
-import dev.custody.model.Lineage;
 import dev.custody.model.Names;
+import dev.custody.model.PointLineage;
 import dev.custody.runtime.Failpoint;
 import dev.custody.storage.Layers;
 import java.util.List;
@@ -154,7 +154,7 @@ record CustodyTransitions(
             requests.putEntry(point.request());
         }
         long epoch = custody.current().epoch();
-        new RecoveryPoints(backups, chain).extendLineage(new Lineage.Position(epoch, logIndex));
+        new RecoveryPoints(backups, chain).extendLineage(new PointLineage.Position(epoch, logIndex));
         backups.addBackup(StoredBackup.captureRecoveryPoint(chain, epoch, point));
         if (point.snapshotId() == null) {
             chain.extendHead(logIndex, editor);

@@ -7,8 +7,8 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Backup;
-import dev.custody.model.Lineage;
 import dev.custody.model.Names;
+import dev.custody.model.PointLineage;
 import dev.custody.model.PointSchedule;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
 
     /** Returns whether the region's disks descend from {@code point}. */
     public boolean isAncestor(StoredBackup point) {
-        Lineage lineage = chain.getLineage();
+        PointLineage lineage = chain.getLineage();
         return lineage != null && lineage.includesPoint(point.getPosition());
     }
 
@@ -154,16 +154,16 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
         return superseded;
     }
 
-    void extendLineage(Lineage.Position position) {
-        Lineage lineage = chain.getLineage();
-        List<Lineage.Position> positions = new ArrayList<>(lineage == null ? List.of() : lineage.positions());
+    void extendLineage(PointLineage.Position position) {
+        PointLineage lineage = chain.getLineage();
+        List<PointLineage.Position> positions = new ArrayList<>(lineage == null ? List.of() : lineage.positions());
         positions.removeIf(earlier -> earlier.epoch() == position.epoch());
         positions.add(position);
         positions
                 .subList(0, Math.max(0, positions.size() - MIN_LINEAGE_EPOCH_COUNT))
                 .removeIf(earlier ->
                         streamPoints().noneMatch(point -> point.label().epoch() == earlier.epoch()));
-        chain.setLineage(new Lineage(positions));
+        chain.setLineage(new PointLineage(positions));
     }
 
     /** Labels the standby's newest snapshot, which has arrived as {@code completed}, if that is a point. */

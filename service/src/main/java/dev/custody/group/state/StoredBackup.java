@@ -10,8 +10,8 @@ import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HoldRecord;
-import dev.custody.model.Lineage;
 import dev.custody.model.LostRange;
+import dev.custody.model.PointLineage;
 import dev.custody.model.PointSchedule;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
@@ -319,7 +319,7 @@ public record StoredBackup(
     }
 
     /** Returns the position of this recovery point or, for another backup that has a lineage, of the last point before it. */
-    public Lineage.Position getPosition() {
+    public PointLineage.Position getPosition() {
         return requireNonNull(label.lineage(), "a recovery point has a lineage").getNewest();
     }
 

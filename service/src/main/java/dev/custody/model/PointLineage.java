@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param positions ascending, and not empty. In a point's own label, the last is that point
  */
-public record Lineage(@Wire(1) @Stored("positions") List<Position> positions) {
+public record PointLineage(@Wire(1) @Stored("positions") List<Position> positions) {
     /** {@code logIndex} is that of the point's entry, in the region that issued {@code epoch}. */
     public record Position(
             @Wire(1) @Stored("epoch") long epoch,
@@ -19,7 +19,7 @@ public record Lineage(@Wire(1) @Stored("positions") List<Position> positions) {
         }
     }
 
-    public Lineage {
+    public PointLineage {
         positions = List.copyOf(positions);
     }
 
