@@ -161,6 +161,7 @@ class CongestionReportsIT {
                         null,
                         null,
                         scenario.usesSplitMirroring(),
+                        null,
                         null)));
     }
 

@@ -68,6 +68,7 @@ final class GroupModel {
                 null,
                 null,
                 splitMirroring,
+                null,
                 null);
     }
 

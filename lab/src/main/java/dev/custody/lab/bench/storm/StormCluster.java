@@ -210,6 +210,7 @@ final class StormCluster {
                 null,
                 // An older build refuses the key.
                 parameters.splitMirroring() ? null : false,
+                null,
                 null);
     }
 

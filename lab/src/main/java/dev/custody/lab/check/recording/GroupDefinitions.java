@@ -39,6 +39,7 @@ final class GroupDefinitions {
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 }
