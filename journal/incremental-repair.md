@@ -62,16 +62,6 @@ Measured once each, on a local cluster of 3+3 nodes that shared its machine with
 
 ## What remains
 
-**A damaged index or checksum page should cost its range.** It still costs a full copy, although a resumable one. The design:
-
-1. `CorruptDataException` carries the range from `Cursor.findDamageEnd`, and the replica's state stores such ranges beside its damage flag.
-   Damage without a range still means a full copy.
-2. The basis gives those ranges the index 0, and the export sends all layers there. `ExportScan` already does that above the last range.
-3. The installation cuts the range out of every run and undo run, and punches it out of the base. `RunSplit` must first learn to split by
-   fences, without the segment's index.
-4. On the trunk, the received runs must be stored as undo runs, or the receiver must reverse its copy-outs first. This is the hard part,
-   because a reversal reads the damaged range.
-
 **The source's folds pause during a copy,** as before. A sender could end its export every few minutes, let the planned folds start, and resume. Each
 restart resends the changes below the position, so the interval needs a measurement on a large group.
 

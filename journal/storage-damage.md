@@ -27,7 +27,7 @@ held, so it is right for every layer that shares it, and data from a replica in 
 2^-32 probability of a CRC32C collision). A fold cannot race with it, since a fold writes only base blocks that no layer
 reads. A concurrent flush may copy the block before the repair; the damage is then reported again and repaired again.
 
-When the checksum or an index is what is damaged, nothing can validate a repair, so the replica is copied again.
+When the checksum or an index is what is damaged, nothing can validate a repair, so its range is copied again: see range-repair.md.
 
 ## Wrong first attempts
 

@@ -235,7 +235,7 @@ final class GroupReplica implements StateMachine {
         // An incremental image would take a named replica that is absent past this entry, with its wrong blocks.
         store.getChanges().restartAt(index);
         if (nodeNames.contains(shard.context().regionNetwork().getLocalNode().name())) {
-            store.reportDamage(new CorruptDataException("an operator has requested its rebuild at index=" + index));
+            store.requestRebuild(new CorruptDataException("an operator has requested its rebuild at index=" + index));
         }
     }
 }

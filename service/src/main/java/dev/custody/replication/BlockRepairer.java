@@ -85,8 +85,9 @@ final class BlockRepairer {
             recheckLostBlocks(range, cause);
             return false;
         }
+        // A replica that awaits the repair of a range may be the only source, and must learn which blocks are lost.
         if (range == null
-                || replica.getCopy().isDamaged()
+                || replica.getCopy().listDamagedRanges() == null
                 || (repairs.size() >= MAX_RANGE_COUNT && !repairs.containsKey(range))) {
             requestRebuild(cause);
             return false;
@@ -307,9 +308,12 @@ final class BlockRepairer {
     }
 
     private void requestRebuild(CorruptDataException cause) {
-        repairs.values().forEach(repair -> repair.blocks.close());
-        repairs.clear();
         replica.getCopy().markDamaged(cause);
+        for (Repair repair : repairs.values()) {
+            replica.getCopy().markDamaged(repair.cause);
+            repair.blocks.close();
+        }
+        repairs.clear();
     }
 
     private GroupStore getStore() {

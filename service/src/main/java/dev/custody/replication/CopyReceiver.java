@@ -128,9 +128,9 @@ final class CopyReceiver {
     private void acceptIfImageFits() {
         if (!isAccepted
                 && !failed
-                && (copy.getAppliedIndex() >= commitIndex || copy.isDamaged())
+                && (copy.getAppliedIndex() >= commitIndex || copy.listDamagedRanges() == null)
                 && staging.prepareImport()) {
-            bases = staging.listBases(!copy.isDamaged());
+            bases = staging.listBases(copy.listDamagedRanges());
             long availableBytes = context.store().getAvailableBytes();
             isAccepted = context.store()
                     .getSpaceLedger()

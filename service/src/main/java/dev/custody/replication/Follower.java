@@ -231,7 +231,8 @@ final class Follower implements Role {
                 log.getTerm(hintIndex),
                 diverged,
                 copy.isDamaged(),
-                copy.getStore().getStaging().getStagedBytes());
+                copy.getStore().getStaging().getStagedBytes(),
+                copy.countDamagedBlocks());
         context.outbox().send(primaryNode, rejection);
     }
 
@@ -257,7 +258,8 @@ final class Follower implements Role {
                 ackedPlacementVersion,
                 copy.isDamaged(),
                 0,
-                Math.max(syncMillis, context.outbox().getCreditDelayMillis(primaryNode)));
+                Math.max(syncMillis, context.outbox().getCreditDelayMillis(primaryNode)),
+                copy.countDamagedBlocks());
         context.outbox().send(primaryNode, ack);
     }
 

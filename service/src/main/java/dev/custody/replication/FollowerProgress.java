@@ -1,5 +1,7 @@
 package dev.custody.replication;
 
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+
 import dev.custody.model.NodeId;
 import dev.custody.model.RepairProgress;
 import dev.custody.replication.PayloadTracker.Delivery;
@@ -48,6 +50,7 @@ final class FollowerProgress {
     private boolean isReplicaUnusable;
     private long hintIndex;
     private long stagedBytes;
+    private long damagedBlockCount;
 
     /** Changes replace the log only while each round halves it. After that the {@link #pacer} ensures the end. */
     private long maxAvoidedLogBytes = Long.MAX_VALUE;
@@ -163,6 +166,7 @@ final class FollowerProgress {
             handleRejection(rejection);
         } else if (message instanceof AppendAck ack && logSender != null) {
             damaged |= ack.damaged();
+            damagedBlockCount = ack.damaged() ? ack.damagedBlockCount() : damagedBlockCount;
             syncMillis = ack.syncMillis();
             long previousIndex = getMatchIndex();
             logSender.recordAck(ack);
@@ -260,6 +264,7 @@ final class FollowerProgress {
             previousIndex--;
         }
         damaged = rejection.damaged();
+        damagedBlockCount = rejection.damagedBlockCount();
         hintIndex = rejection.hintIndex();
         stagedBytes = rejection.stagedBytes();
         isReplicaUnusable =
@@ -312,7 +317,7 @@ final class FollowerProgress {
 
     /** This only sizes a copy. Its export checks the follower's log position. */
     private boolean canSendChanges() {
-        return !damaged
+        return (!damaged || damagedBlockCount > 0)
                 && !isReplicaUnusable
                 && getHeldIndex() > 0
                 && store.getChanges().isTrackedSince(getHeldIndex());
@@ -324,8 +329,10 @@ final class FollowerProgress {
 
     /** An interrupted copy either continues or is deleted, so its bytes are not needed twice. */
     private long estimateCopyBytes() {
+        long damagedBytes = Math.min(damagedBlockCount, store.estimateCopyBytes() / BLOCK_BYTES) * BLOCK_BYTES;
         long byteCount = canSendChanges()
-                ? Math.min(store.estimateCopyBytes(), store.getChanges().estimateBytesSince(getHeldIndex()))
+                ? Math.min(
+                        store.estimateCopyBytes(), store.getChanges().estimateBytesSince(getHeldIndex()) + damagedBytes)
                 : store.estimateCopyBytes();
         return Math.max(0, byteCount - stagedBytes);
     }

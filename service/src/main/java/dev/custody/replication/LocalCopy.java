@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.model.Cbor;
 import dev.custody.model.LogPosition;
 import dev.custody.model.Stored;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
@@ -12,6 +13,7 @@ import dev.custody.storage.ShardStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,18 +22,21 @@ final class LocalCopy {
     private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
     private static final Cbor CODEC = new Cbor(List.of());
     private static final int MAX_READ_BYTES = 1 << 20;
+    private static final int MAX_DAMAGED_RANGE_COUNT = 128;
 
     /**
      * Part of the on-disk format.
      *
      * @param complete false from a wipe or the installation of a full copy until the replica has caught up
      * @param kept a placement has named this copy as kept, which a region recovery could forget
+     * @param damagedRanges all the known damage, or null if there is none or it needs a full copy
      */
     record DurableState(
             @Stored("term") long term,
             @Stored("complete") boolean complete,
             @Stored("damaged") boolean damaged,
-            @Stored("kept") boolean kept) {}
+            @Stored("kept") boolean kept,
+            @Stored("damagedRanges") @Nullable List<AddressRange> damagedRanges) {}
 
     private final UUID groupId;
     private final GroupStore store;
@@ -42,6 +47,9 @@ final class LocalCopy {
     private DurableState state;
     private long retainedIndex = -1;
 
+    /** The ranges that this copy's import replaced. If their damage recurs, a full copy ends the loop. */
+    private List<AddressRange> replacedRanges = List.of();
+
     LocalCopy(UUID groupId, GroupStore store, StateMachine.Factory factory, Runnable damageListener) {
         this.groupId = groupId;
         this.store = store;
@@ -49,7 +57,7 @@ final class LocalCopy {
         this.damageListener = damageListener;
         byte[] encodedState = store.getLog().getReplicaState();
         state = encodedState.length == 0
-                ? new DurableState(0, false, false, false)
+                ? new DurableState(0, false, false, false, null)
                 : CODEC.decode(encodedState, DurableState.class);
         stateMachine = factory.create(groupId, store.getLayers(), store.getLoadedMachineState());
         store.setMachineStateSource(stateMachine::encodeState);
@@ -91,6 +99,20 @@ final class LocalCopy {
         return state.damaged();
     }
 
+    /** Returns null if no part of the copy can be reused. */
+    @Nullable
+    List<AddressRange> listDamagedRanges() {
+        return state.damaged() ? state.damagedRanges() : List.of();
+    }
+
+    /** Returns 0 unless the damage is limited to ranges. */
+    long countDamagedBlocks() {
+        List<AddressRange> ranges = state.damagedRanges();
+        return ranges == null
+                ? 0
+                : ranges.stream().mapToLong(AddressRange::countBlocks).sum();
+    }
+
     boolean isKept() {
         return state.kept();
     }
@@ -102,24 +124,35 @@ final class LocalCopy {
 
     void setKept(boolean kept) {
         if (kept != state.kept()) {
-            saveState(new DurableState(state.term(), state.complete(), state.damaged(), kept));
+            saveState(new DurableState(state.term(), state.complete(), state.damaged(), kept, state.damagedRanges()));
         }
     }
 
     void setTerm(long term) {
-        saveState(new DurableState(term, state.complete(), state.damaged(), state.kept()));
+        saveState(new DurableState(term, state.complete(), state.damaged(), state.kept(), state.damagedRanges()));
     }
 
     void markComplete() {
-        saveState(new DurableState(state.term(), true, state.damaged(), state.kept()));
+        saveState(new DurableState(state.term(), true, state.damaged(), state.kept(), state.damagedRanges()));
     }
 
     void markDamaged(CorruptDataException cause) {
-        if (!state.damaged()) {
-            LOG.error("groupId={}: the local replica is damaged and will be rebuilt: {}", groupId, cause.getMessage());
-            saveState(new DurableState(state.term(), state.complete(), true, state.kept()));
+        List<AddressRange> knownRanges = listDamagedRanges();
+        if (knownRanges == null) {
+            return;
+        }
+        List<AddressRange> ranges = AddressRange.mergeRanges(knownRanges, cause.listRanges());
+        boolean needsFullCopy = ranges.size() > MAX_DAMAGED_RANGE_COUNT
+                || omitContainedRanges(cause.listRanges(), replacedRanges).isEmpty();
+        if (needsFullCopy || !state.damaged()) {
+            LOG.error(
+                    "groupId={}: the local replica is damaged and will be rebuilt{}: {}",
+                    groupId,
+                    needsFullCopy ? "" : " in part",
+                    cause.getMessage());
             damageListener.run();
         }
+        saveState(new DurableState(state.term(), state.complete(), true, state.kept(), needsFullCopy ? null : ranges));
     }
 
     /** Sets whether checkpoints keep the applied entries, for a replica that is absent or catching up. */
@@ -172,12 +205,18 @@ final class LocalCopy {
 
     /** Replaces this copy, which is then unusable, and returns its successor. */
     LocalCopy installImport(ReplicaImport replicaImport) {
-        // Changes advance a copy as the same entries would, and mend none of its damage.
+        // Changes advance a copy as the same entries would, and repair only the ranges that they replace.
         boolean isExtended = replicaImport.extendsReplica();
-        boolean isDamaged = replicaImport.hasUnreadableRanges() || (isExtended && state.damaged());
-        GroupStore installed = replicaImport.install(
-                CODEC.encode(new DurableState(state.term(), isExtended && state.complete(), isDamaged, false)));
-        return new LocalCopy(groupId, installed, factory, damageListener);
+        List<AddressRange> knownRanges = isExtended ? listDamagedRanges() : List.of();
+        List<AddressRange> ranges = knownRanges == null || replicaImport.hasUnreadableRanges()
+                ? null
+                : omitContainedRanges(knownRanges, replicaImport.listReplacedRanges());
+        boolean isDamaged = ranges == null || !ranges.isEmpty();
+        GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(
+                state.term(), isExtended && state.complete(), isDamaged, false, isDamaged ? ranges : null)));
+        var successor = new LocalCopy(groupId, installed, factory, damageListener);
+        successor.replacedRanges = replicaImport.listReplacedRanges();
+        return successor;
     }
 
     /** Like {@link #installImport}, with an empty and incomplete successor. */
@@ -186,6 +225,12 @@ final class LocalCopy {
         var successor = new LocalCopy(groupId, shardStore.openGroup(groupId), factory, damageListener);
         successor.setTerm(state.term());
         return successor;
+    }
+
+    private static List<AddressRange> omitContainedRanges(List<AddressRange> ranges, List<AddressRange> containers) {
+        return ranges.stream()
+                .filter(range -> containers.stream().noneMatch(container -> container.containsRange(range)))
+                .toList();
     }
 
     private void saveState(DurableState newState) {

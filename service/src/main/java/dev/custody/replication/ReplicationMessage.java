@@ -305,6 +305,7 @@ public sealed interface ReplicationMessage extends Message {
      * @param placementVersion the follower deletes its copy only on the evidence of a later version
      * @param heldPayloadCount always 0; it reserves a released field number
      * @param syncMillis the duration of the follower's last sync of this group, or of its last wait to return credit if that was longer
+     * @param damagedBlockCount the length of the ranges to which the damage is limited, or else 0
      */
     @Wire(25)
     record AppendAck(
@@ -317,7 +318,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(7) int placementVersion,
             @Wire(8) boolean damaged,
             @Wire(9) int heldPayloadCount,
-            @Wire(10) long syncMillis)
+            @Wire(10) long syncMillis,
+            @Wire(15) long damagedBlockCount)
             implements FollowerMessage {}
 
     /**
@@ -325,6 +327,7 @@ public sealed interface ReplicationMessage extends Message {
      *
      * @param diverged the follower has applied entries that the primary lacks, after an accepted loss of data
      * @param stagedBytes the block data that the follower has from an interrupted copy
+     * @param damagedBlockCount see {@link AppendAck}
      */
     @Wire(26)
     record RejectSession(
@@ -335,7 +338,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) long hintTerm,
             @Wire(6) boolean diverged,
             @Wire(7) boolean damaged,
-            @Wire(8) long stagedBytes)
+            @Wire(8) long stagedBytes,
+            @Wire(15) long damagedBlockCount)
             implements FollowerMessage {}
 
     /**

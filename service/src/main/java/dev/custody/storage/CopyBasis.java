@@ -17,12 +17,14 @@ import java.util.stream.Collectors;
  * @param layers each with its origin in the receiver's first tree, which is at least as old as every range
  * @param ranges consecutive from address 0, with descending indexes. Nothing is held above the last
  * @param stagedBytes the block data that interrupted copies have stored
+ * @param damagedRanges sorted ranges in which the receiver's replica holds nothing, although interrupted copies may
  */
 public record CopyBasis(
         @Wire(1) @Stored("position") LogPosition position,
         @Wire(2) @Stored("layers") List<LayerOrigin> layers,
         @Wire(3) @Stored("ranges") List<HeldRange> ranges,
-        @Wire(4) @Stored("stagedBytes") long stagedBytes) {
+        @Wire(4) @Stored("stagedBytes") long stagedBytes,
+        @Wire(5) @Stored("damagedRanges") List<AddressRange> damagedRanges) {
     /** The origin is the layer itself or its nearest ancestor, among the layers of an earlier tree. */
     public record LayerOrigin(
             @Wire(1) @Stored("layerId") long layerId,

@@ -1,14 +1,19 @@
 package dev.custody.storage;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Receives copies beside one replica, and keeps the durable part of an interrupted one. */
 public interface CopyStaging {
     /** Returns whether the previous import has ended, and the replica can be a basis. It starts the checkpoint that this needs. */
     boolean prepareImport();
 
-    /** Lists what an export need not send, the best first. Without {@code mayReuseReplica}, none depends on the replica. */
-    List<CopyBasis> listBases(boolean mayReuseReplica);
+    /**
+     * Lists what an export need not send, the best first.
+     *
+     * @param damagedRanges where the replica is damaged, or null if no basis may depend on it
+     */
+    List<CopyBasis> listBases(@Nullable List<AddressRange> damagedRanges);
 
     /**
      * Starts receiving a copy. The replica is unaffected until {@link ReplicaImport#install}.

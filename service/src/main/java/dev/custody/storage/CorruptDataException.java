@@ -20,26 +20,42 @@ public class CorruptDataException extends RuntimeException {
 
     private final @Nullable DamagedBlocks damagedBlocks;
     private final BlockLocation[] locations;
+    private final AddressRange[] ranges;
 
     public CorruptDataException(String message) {
+        this(message, List.of());
+    }
+
+    public CorruptDataException(String message, List<AddressRange> ranges) {
         super(message);
         damagedBlocks = null;
         locations = new BlockLocation[0];
+        this.ranges = ranges.toArray(AddressRange[]::new);
     }
 
     /** {@code locations} is not empty, and sorted by address. */
-    public CorruptDataException(long layerId, List<BlockLocation> locations) {
+    public CorruptDataException(long layerId, List<BlockLocation> locations, List<AddressRange> ranges) {
         BlockLocation first = locations.getFirst();
         super("block at address=%d in file=%s at position=%d fails its checksum"
                 .formatted(first.address(), first.fileName(), first.position()));
         damagedBlocks =
                 new DamagedBlocks(layerId, first.address(), locations.getLast().address() + 1);
         this.locations = locations.toArray(BlockLocation[]::new);
+        this.ranges = ranges.toArray(AddressRange[]::new);
     }
 
-    /** Returns null if only a new copy of the replica can help, and {@link GroupStore#startRepair} cannot. */
+    /** Returns null if only a copy from another replica can help, and {@link GroupStore#startRepair} cannot. */
     public @Nullable DamagedBlocks getDamagedBlocks() {
         return damagedBlocks;
+    }
+
+    /** Lists the sorted ranges whose copy from another replica ends the damage. Without any, it takes a full copy. */
+    public List<AddressRange> listRanges() {
+        return List.of(ranges);
+    }
+
+    public CorruptDataException limitToRange(AddressRange range) {
+        return new CorruptDataException(String.valueOf(getMessage()), List.of(range));
     }
 
     public List<BlockLocation> listLocations() {

@@ -44,8 +44,8 @@ public interface GroupStore {
     /** Starts to repair {@code damage}, which has {@link CorruptDataException#getDamagedBlocks}. The caller closes it. */
     BlockRepair startRepair(CorruptDataException damage);
 
-    /** Passes {@code damage} to the shard's listener, never inside this call. */
-    void reportDamage(CorruptDataException damage);
+    /** Calls the shard's damage listener at once, so that no checkpoint has the entry being applied without its effect. */
+    void requestRebuild(CorruptDataException cause);
 
     HoleCheck getHoleCheck();
 }

@@ -1,5 +1,7 @@
 package dev.custody.storage;
 
+import java.util.List;
+
 /** A copy being received. A crash before {@link #install} is durable leaves the previous replica as it was. */
 public interface ReplicaImport {
     /**
@@ -18,6 +20,9 @@ public interface ReplicaImport {
 
     /** Returns whether the copy has only changes. The replica must then apply no entry until the import ends. */
     boolean extendsReplica();
+
+    /** Lists the ranges in which an extending copy keeps nothing of the replica. */
+    List<AddressRange> listReplacedRanges();
 
     /** Returns whether a chunk had {@link ReplicaChunk#unreadableRanges}. Reads of them fail in the copy too. */
     boolean hasUnreadableRanges();

@@ -11,6 +11,7 @@ import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.FileKind;
 import java.nio.ByteBuffer;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest extends GroupFixture {
     private static final ByteBuffer UNREADABLE = ByteBuffer.allocate(0);
@@ -118,16 +118,14 @@ class RepairTest extends GroupFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "damage to an index rebuilds the whole replica", withExceptions = AssertionError.class)
     void damagedIndexCostsNoFullCopy() {
         damageIndexes("n3");
         var recorder = new MessageRecorder(region.getFabric());
         startNodes("n1", "n2", "n3");
         runForSeconds(30);
 
-        assertTrue(recorder.listMessages(CopyChunk.class).stream()
-                .noneMatch(
-                        message -> message.header() != null && message.header().basis() == null));
+        assertTrue(region.hasConverged(groupId));
+        assertFalse(hasSentFullCopy(recorder));
     }
 
     @Test
@@ -301,10 +299,53 @@ class RepairTest extends GroupFixture {
         ReplicaNode node = region.getNode("n2");
         node.getVolume().flipBit(findFileName(node, FileKind.BASE_CHECKSUMS), (long) address * Long.BYTES);
         assertFalse(node.findStateMachine(groupId).verifyBlocks());
+        var recorder = new MessageRecorder(region.getFabric());
 
         runForSeconds(2);
 
         assertTrue(node.findStateMachine(groupId).verifyBlocks());
+        runForSeconds(60);
+        assertFalse(hasSentFullCopy(recorder));
+    }
+
+    @Test
+    void rebuildRequestIsNotDroppedAmongOtherReports() {
+        runForSeconds(30);
+        var recorder = new MessageRecorder(region.getFabric());
+        flipStoredBlock(region.getNode("n2"), 1);
+        for (int count = 0; count < 10_000; count++) {
+            assertThrows(CorruptDataException.class, () -> readBlock("n2", 1));
+        }
+
+        region.getNode("n2").getStore().openGroup(groupId).requestRebuild(new CorruptDataException("a request"));
+        runForSeconds(10);
+
+        assertTrue(hasSentFullCopy(recorder));
+    }
+
+    /** The other member returns with an empty or an outdated disk. Address 1 has data, and address 100 is a hole. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "100, false", "1, true", "100, true"})
+    void onlyReplicaWithDamagedChecksumEntryIsCopied(int address, boolean isOutdated) {
+        InMemoryVolume volume = isOutdated ? region.getNode("n2").getVolume().copy() : new InMemoryVolume();
+        region.commitWrites(groupId, 1);
+        runForSeconds(30);
+        cutPower("n3");
+        region.commitWrites(groupId, 1);
+        runForSeconds(30);
+        ReplicaNode node = region.getNode("n1");
+        region.getNode("n2").replaceVolume(volume);
+        node.getVolume().flipBit(findFileName(node, FileKind.BASE_CHECKSUMS), (long) address * Long.BYTES);
+        var damage = new CorruptDataException("a contradicted checksum", List.of(new AddressRange(0, 512)));
+        node.findStateMachine(groupId).getLog().reportDamage(damage);
+        runForSeconds(30);
+
+        startNodes("n2");
+
+        runForSeconds(30);
+        region.commitWrites(groupId, 1);
+        runForSeconds(1);
+        assertEquals(listReadResults("n1"), listReadResults("n2"));
     }
 
     /** With {@code absenceSeconds=0}, n3 is still in sync and not suspected when n2 answers. */
@@ -349,6 +390,12 @@ class RepairTest extends GroupFixture {
         assertEquals("n2", getPlacement().primary().name());
         assertFalse(recorder.listMessages(CopyChunk.class).isEmpty());
         assertTrue(region.hasConverged(groupId));
+    }
+
+    private static boolean hasSentFullCopy(MessageRecorder recorder) {
+        return recorder.listMessages(CopyChunk.class).stream()
+                .anyMatch(
+                        message -> message.header() != null && message.header().basis() == null);
     }
 
     /** Leaves the group's three nodes without power. */

@@ -47,6 +47,11 @@ final class DamageReporter {
         }
     }
 
+    /** Bypasses the queue and its limit. The listener has been set. */
+    void reportDamageNow(DiskGroupStore group, CorruptDataException damage) {
+        requireNonNull(listener).accept(group.getGroupId(), damage);
+    }
+
     private void deliverReports() {
         for (int count = waitingReports.size(); count > 0; count--) {
             Report report = waitingReports.remove();

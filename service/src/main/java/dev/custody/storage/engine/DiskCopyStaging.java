@@ -3,6 +3,7 @@ package dev.custody.storage.engine;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.model.Cbor;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CopyStaging;
 import dev.custody.storage.CorruptDataException;
@@ -46,16 +47,17 @@ final class DiskCopyStaging implements CopyStaging {
     }
 
     @Override
-    public List<CopyBasis> listBases(boolean mayReuseReplica) {
-        return listStartingPoints().stream()
-                .filter(copy -> mayReuseReplica || copy.replicaIndex() == 0)
+    public List<CopyBasis> listBases(@Nullable List<AddressRange> damagedRanges) {
+        return listStartingPoints(damagedRanges == null ? List.of() : damagedRanges).stream()
+                .filter(copy -> damagedRanges != null || copy.replicaIndex() == 0)
                 .map(StagedCopy::basis)
                 .toList();
     }
 
     @Override
     public ReplicaImport startImport(ReplicaHeader header) {
-        StagedCopy start = listStartingPoints().stream()
+        CopyBasis basis = header.basis();
+        StagedCopy start = listStartingPoints(basis == null ? List.of() : basis.damagedRanges()).stream()
                 .filter(copy -> copy.basis().equals(header.basis()))
                 .findFirst()
                 .orElse(null);
@@ -141,7 +143,7 @@ final class DiskCopyStaging implements CopyStaging {
     }
 
     /** The replica itself is a copy to which nothing has been added. */
-    private List<StagedCopy> listStartingPoints() {
+    private List<StagedCopy> listStartingPoints(List<AddressRange> damagedRanges) {
         long appliedIndex = group.getAppliedIndex();
         boolean isReplicaReusable = appliedIndex > 0
                 && group.isAppliedIndexDurable()
@@ -158,7 +160,8 @@ final class DiskCopyStaging implements CopyStaging {
                     group.getAppliedPosition(),
                     CopyBasis.listInitialOrigins(links),
                     List.of(new CopyBasis.HeldRange(END_ADDRESS, appliedIndex)),
-                    0);
+                    0,
+                    damagedRanges);
             copies.add(new StagedCopy(
                     basis,
                     appliedIndex,

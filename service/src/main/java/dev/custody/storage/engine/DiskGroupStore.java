@@ -281,6 +281,11 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     }
 
     @Override
+    public void requestRebuild(CorruptDataException cause) {
+        shard.damageReporter().reportDamageNow(this, cause);
+    }
+
+    @Override
     public void verifyAddresses(List<Long> addresses) {
         layers.verifyAddresses(addresses);
     }

@@ -243,28 +243,13 @@ final class DiskLayers implements Layers {
         return new DiskLayers(readContext, group, tree, log, isLost);
     }
 
-    /**
-     * Reads one layer's own blocks only so that their damage is reported, and passes on the address at which to
-     * continue. Damage to an index ends the layer, because the extents behind it are unknown.
-     */
-    void verifyBlocks(LayerLink layer, long startAddress, long endAddress, int maxCount, LongConsumer onVerified) {
-        readChangesInBackground(
-                new Query(layer.parentLayerId(), layer.layerId(), startAddress, endAddress, maxCount, maxCount),
-                _ -> {},
-                slice -> {
-                    slice.blocks().releaseData();
-                    onVerified.accept(slice.endAddress());
-                },
-                damage -> {
-                    DamagedBlocks blocks = damage.getDamagedBlocks();
-                    onVerified.accept(blocks == null ? endAddress : blocks.endAddress());
-                });
-    }
-
     /** Reports the blocks that background work found damaged, in whichever layers read them now. */
     void verifyAddresses(List<Long> addresses) {
         for (long address : addresses) {
-            tree.listLinks().forEach(layer -> verifyBlocks(layer, address, address + 1, 1, _ -> {}));
+            for (LayerLink layer : tree.listLinks()) {
+                var query = new Query(layer.parentLayerId(), layer.layerId(), address, address + 1, 1, 1);
+                readChangesInBackground(query, _ -> {}, slice -> slice.blocks().releaseData(), _ -> {});
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import static dev.custody.model.Blocks.END_ADDRESS;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.model.LogPosition;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CopyBasis.HeldRange;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
@@ -65,6 +66,9 @@ final class DiskReplicaImport implements ReplicaImport {
     private final DiskGroupStore group;
     private final FileRegistry.Hold hold;
 
+    /** The base of the replica, if the copy replaces ranges of it. */
+    private final Base replicaBase;
+
     /** See {@link StagedCopy#replicaIndex}. */
     private final long replicaIndex;
 
@@ -111,6 +115,9 @@ final class DiskReplicaImport implements ReplicaImport {
             layers = StagedCopy.projectLayers(start.layers(), header.layers(), header.origins());
         }
         hold = context.files().holdFiles(start == null ? List.of() : start.listFiles());
+        replicaBase =
+                listReplacedRanges().isEmpty() ? Base.EMPTY : group.getTree().getBase();
+        hold.addFiles(replicaBase.listFiles());
         output = new OutputFiles(context);
         baseWriter = new BaseWriter(context, output, base, true);
     }
@@ -165,6 +172,11 @@ final class DiskReplicaImport implements ReplicaImport {
     }
 
     @Override
+    public List<AddressRange> listReplacedRanges() {
+        return header.basis() == null ? List.of() : header.basis().damagedRanges();
+    }
+
+    @Override
     public boolean hasUnreadableRanges() {
         return hasUnreadableRanges;
     }
@@ -188,7 +200,7 @@ final class DiskReplicaImport implements ReplicaImport {
                 groupId,
                 header.appliedIndex(),
                 machineState.toByteArray(),
-                extendsReplica() ? group.getTree().getBase() : base,
+                extendsReplica() ? group.getTree().getBase().withDamagedRanges(listReplacedRanges()) : base,
                 extendsReplica() ? extendReplicaLayers() : layers,
                 log);
     }
@@ -202,8 +214,10 @@ final class DiskReplicaImport implements ReplicaImport {
         List<LayerImage> replicaLayers =
                 StagedCopy.projectLayers(group.getTree().listImages(), header.layers(), header.listFirstOrigins());
         return IntStream.range(0, layers.size())
-                .mapToObj(index ->
-                        replicaLayers.get(index).withNewerRuns(layers.get(index).runs()))
+                .mapToObj(index -> replicaLayers
+                        .get(index)
+                        .excludeRanges(listReplacedRanges())
+                        .withNewerRuns(layers.get(index).runs()))
                 .toList();
     }
 
@@ -278,6 +292,9 @@ final class DiskReplicaImport implements ReplicaImport {
             openRunWriter(unreadableRunWriters, chunk.layerId())
                     .writeUnreadableRange(range.startAddress(), range.endAddress());
         }
+        if (chunk.last()) {
+            listReplacedRanges().forEach(range -> replicaBase.freeUnreadablePages(context, output, range));
+        }
         if (pending.endsRuns()) {
             finishRuns(runWriters);
             finishRuns(unreadableRunWriters);
@@ -318,7 +335,7 @@ final class DiskReplicaImport implements ReplicaImport {
         }
         var position = new LogPosition(header.appliedTerm(), header.appliedIndex());
         var copy = new StagedCopy(
-                new CopyBasis(position, header.listFirstOrigins(), ranges, written.stagedBytes()),
+                new CopyBasis(position, header.listFirstOrigins(), ranges, written.stagedBytes(), listReplacedRanges()),
                 replicaIndex,
                 base,
                 layers);

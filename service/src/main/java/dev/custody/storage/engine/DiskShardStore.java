@@ -236,16 +236,12 @@ public final class DiskShardStore implements ShardStore {
             group.listFiles().forEach(name -> context.files().reserveFileNumber(FileKind.parseNumber(name)));
             group.getStaging().verifyFiles(fileNames);
             group.getChanges().verifyFiles(fileNames);
-            List<String> missingNames = group.listFiles().stream()
+            group.listFiles().stream()
                     .filter(name -> !fileNames.contains(name))
-                    .toList();
-            for (String name : missingNames) {
-
-                group.reportDamage(new CorruptDataException("file=%s is missing".formatted(name)));
-            }
-            if (missingNames.isEmpty()) {
-                verifyBase(group);
-            }
+                    .findFirst()
+                    .ifPresentOrElse(
+                            name -> group.reportDamage(new CorruptDataException("file=%s is missing".formatted(name))),
+                            () -> verifyBase(group));
         }
     }
 
@@ -262,7 +258,7 @@ public final class DiskShardStore implements ShardStore {
         context.space().startPolling();
         maintenance.start(manifest.firstSegmentNumber());
         services.checkpointer().start();
-        new Scrubber(context, groups.values()).schedulePass(scrubPosition);
+        new Scrubber(context, groups).schedulePass(scrubPosition);
         new BaseCounter(context, groups.values()).countNextBase();
     }
 }

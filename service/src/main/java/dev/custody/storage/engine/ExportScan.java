@@ -3,15 +3,18 @@ package dev.custody.storage.engine;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CopyBasis;
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaHeader;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.Memtable;
 import dev.custody.storage.layer.MergeScan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +36,7 @@ final class ExportScan {
 
     private record LayerScan(long layerId, MergeScan scan) {}
 
-    private final Queue<Range> ranges = new ArrayDeque<>();
+    private final Deque<Range> ranges = new ArrayDeque<>();
     private final Queue<LayerScan> stripeScans = new ArrayDeque<>();
     private long stripeEndAddress;
 
@@ -48,7 +51,12 @@ final class ExportScan {
             Set<Long> unchangedIds = listUnchangedLayers(header);
             for (CopyBasis.HeldRange range : basis.ranges()) {
                 List<BlockSource> changes = group.getChanges().listSourcesSince(range.appliedIndex());
-                ranges.add(new Range(range.endAddress(), selectChanges(layers, unchangedIds, changes)));
+                List<LayerWrites> changedLayers = selectChanges(layers, unchangedIds, changes);
+                // Interrupted copies have replaced the damaged ranges below the last held range.
+                if (range.endAddress() == END_ADDRESS) {
+                    basis.damagedRanges().forEach(damaged -> addDamagedRange(damaged, layers, changedLayers));
+                }
+                addRange(range.endAddress(), changedLayers);
             }
         }
         ranges.add(new Range(END_ADDRESS, layers));
@@ -69,6 +77,18 @@ final class ExportScan {
             stripeScans.remove();
         }
         return new LayerStep(layer.layerId(), step, stripeScans.isEmpty() ? stripeEndAddress : 0);
+    }
+
+    /** The root's gaps are sent as zeroes, which hide the receiver's base. */
+    private void addDamagedRange(AddressRange range, List<LayerWrites> layers, List<LayerWrites> changedLayers) {
+        addRange(range.startAddress(), changedLayers);
+        addRange(range.endAddress(), selectChanges(layers, Set.of(), List.of(Memtable.createZeroes(range))));
+    }
+
+    private void addRange(long endAddress, List<LayerWrites> layers) {
+        if (endAddress > (ranges.isEmpty() ? 0 : ranges.getLast().endAddress())) {
+            ranges.add(new Range(endAddress, layers));
+        }
     }
 
     /**

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.model.Extent;
 import dev.custody.model.Stored;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.file.FileKind;
+import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +77,43 @@ public record Base(
             address = mapping.endAddress();
         }
         return blockCount;
+    }
+
+    /** Returns this base with a lower bound that holds even if the entries of {@code ranges} have been lost. */
+    public Base withDamagedRanges(List<AddressRange> ranges) {
+        long blockCount = ranges.stream().mapToLong(AddressRange::countBlocks).sum();
+        return new Base(
+                fileNumbers, dataBlockCount, Math.max(0, minDataBlockCount - blockCount), entryCounts, filledPages);
+    }
+
+    /**
+     * Frees the checksum pages within {@code range} that the disk cannot read, because a write of a part of one would fail too.
+     * Their blocks remain unreadable.
+     */
+    public void freeUnreadablePages(StorageContext context, OutputFiles output, AddressRange range) {
+        Cursor cursor = openCursor(context.withoutCaches(), range.endAddress());
+        for (long address = range.startAddress(); address < range.endAddress(); ) {
+            try {
+                address = cursor.findMapping(address).endAddress();
+            } catch (CorruptDataException damage) {
+                for (AddressRange page : damage.listRanges()) {
+                    if (range.containsRange(page)) {
+                        output.punchHole(
+                                getChecksumFileName(address / PARTITION_BLOCK_COUNT),
+                                page.startAddress() % PARTITION_BLOCK_COUNT * ENTRY_BYTES,
+                                page.countBlocks() * ENTRY_BYTES);
+                    }
+                }
+                address = cursor.findDamageEnd(address);
+            }
+        }
+    }
+
+    /** Returns the addresses of the checksum pages that hold the entries {@code [startAddress, endAddress)}. */
+    static AddressRange alignToPages(long startAddress, long endAddress) {
+        return new AddressRange(
+                startAddress - startAddress % ENTRIES_PER_PAGE,
+                Math.ceilDiv(endAddress, ENTRIES_PER_PAGE) * ENTRIES_PER_PAGE);
     }
 
     public boolean hasExactCount() {

@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 import static dev.custody.storage.layer.Base.ENTRIES_PER_PAGE;
 
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
 import java.nio.ByteBuffer;
@@ -78,10 +79,16 @@ final class BaseCursor implements BlockSource.Cursor {
         isPageFilled = base.getFilledPages(address / Base.PARTITION_BLOCK_COUNT)
                 .containsPage(address % Base.PARTITION_BLOCK_COUNT / ENTRIES_PER_PAGE);
         entriesEndAddress = Math.min(endAddress, (address / ENTRIES_PER_PAGE + 1) * ENTRIES_PER_PAGE);
-        entries = context.readBytes(
-                checksumFileName,
-                address % Base.PARTITION_BLOCK_COUNT * Base.ENTRY_BYTES,
-                (int) (entriesEndAddress - address) * Base.ENTRY_BYTES);
+        try {
+            entries = context.readBytes(
+                    checksumFileName,
+                    address % Base.PARTITION_BLOCK_COUNT * Base.ENTRY_BYTES,
+                    (int) (entriesEndAddress - address) * Base.ENTRY_BYTES);
+        } catch (CorruptDataException damage) {
+            context.checkMayBlock();
+            base.verifyFileSize(context, address / Base.PARTITION_BLOCK_COUNT);
+            throw damage.limitToRange(Base.alignToPages(address, address + 1));
+        }
     }
 
     /** {@code address} starts a page. The hole ends before a filled page, even if the file no longer has that. */

@@ -3,9 +3,11 @@ package dev.custody.storage.layer;
 import static dev.custody.model.Blocks.END_ADDRESS;
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -24,6 +26,7 @@ public final class BaseRecount {
     private final NavigableMap<Long, Long> entryCounts;
     private final OutputFiles output;
     private final HoleMarkers holeMarkers;
+    private final List<AddressRange> lostPages = new ArrayList<>();
     private long address;
     private long blockCount;
 
@@ -48,6 +51,8 @@ public final class BaseRecount {
                 blockCount += mapping.countBlocks();
                 Base.recordEntries(entryCounts, mapping.endAddress());
                 fillPages(mapping);
+            } else if (mapping instanceof Mapping.Hole hole && hole.hasLostEntries()) {
+                lostPages.add(Base.alignToPages(hole.startAddress(), hole.endAddress()));
             }
             address = mapping.endAddress();
         }
@@ -56,8 +61,12 @@ public final class BaseRecount {
             return Optional.empty();
         }
         if (blockCount < base.minDataBlockCount()) {
-            throw new CorruptDataException("files=%s have blockCount=%d, expected at least %d"
-                    .formatted(base.listFiles(), blockCount, base.minDataBlockCount()));
+            boolean isExplained =
+                    blockCount + (long) lostPages.size() * Base.ENTRIES_PER_PAGE >= base.minDataBlockCount();
+            throw new CorruptDataException(
+                    "files=%s have blockCount=%d, expected at least %d"
+                            .formatted(base.listFiles(), blockCount, base.minDataBlockCount()),
+                    isExplained ? AddressRange.mergeRanges(lostPages, List.of()) : List.of());
         }
         return Optional.of(
                 new Base(base.fileNumbers(), blockCount, blockCount, entryCounts, holeMarkers.listFilledPages()));

@@ -6,6 +6,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.BlockBuffer;
 import dev.custody.model.Extent;
 import dev.custody.model.LostBlockMarker;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.BlockLocation;
 import dev.custody.storage.LostBlockException;
@@ -109,7 +110,12 @@ public final class BlockReader {
                 layerId,
                 damagedBlocks.stream()
                         .map(block -> new BlockLocation(block.startAddress(), block.fileName(), block.position()))
-                        .toList());
+                        .toList(),
+                AddressRange.mergeRanges(
+                        damagedBlocks.stream()
+                                .map(block -> Base.alignToPages(block.startAddress(), block.endAddress()))
+                                .toList(),
+                        List.of()));
     }
 
     /**
@@ -262,14 +268,18 @@ public final class BlockReader {
         while (position < endPosition) {
             position -= position % BLOCK_BYTES;
             if (!context.readBytes(hole.fileName(), position, BLOCK_BYTES).equals(ZERO_BLOCK)) {
-                throw new CorruptDataException("block in file=%s at position=%d has data but no checksum"
-                        .formatted(hole.fileName(), position));
+                long address = hole.startAddress() + (position - hole.position()) / BLOCK_BYTES;
+                throw new CorruptDataException(
+                        "block in file=%s at position=%d has data but no checksum".formatted(hole.fileName(), position),
+                        List.of(Base.alignToPages(address, address + 1)));
             }
             position = volume.findData(hole.fileName(), position + BLOCK_BYTES);
         }
         if (hole.hasLostEntries()) {
-            throw new CorruptDataException("block in file=%s at position=%d has neither a checksum nor a hole marker"
-                    .formatted(hole.fileName(), hole.position()));
+            throw new CorruptDataException(
+                    "block in file=%s at position=%d has neither a checksum nor a hole marker"
+                            .formatted(hole.fileName(), hole.position()),
+                    List.of(Base.alignToPages(hole.startAddress(), hole.endAddress())));
         }
     }
 }

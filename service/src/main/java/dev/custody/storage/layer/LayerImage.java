@@ -3,6 +3,7 @@ package dev.custody.storage.layer;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.model.Stored;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +25,15 @@ public record LayerImage(
     public LayerImage withNewerRuns(List<Run> newerRuns) {
         return new LayerImage(
                 link, Stream.concat(runs.stream(), newerRuns.stream()).toList(), undoRuns, obsoleteUndoBytes);
+    }
+
+    /** Returns this layer without any write or undo block in {@code ranges}. */
+    public LayerImage excludeRanges(List<AddressRange> ranges) {
+        return new LayerImage(link, excludeRanges(runs, ranges), excludeRanges(undoRuns, ranges), obsoleteUndoBytes);
+    }
+
+    private static List<Run> excludeRanges(List<Run> runs, List<AddressRange> ranges) {
+        return runs.stream().flatMap(run -> run.excludeRanges(ranges).stream()).toList();
     }
 
     /** Lists the runs and the undo runs of {@code layers}. */

@@ -22,8 +22,8 @@ record LayerSources(Base base, Layer root, Layer trunkEnd, UnaryOperator<Memtabl
         for (; !trunkAncestor.isOnTrunk; trunkAncestor = requireNonNull(trunkAncestor.parent)) {
             addWrites(trunkAncestor, newestFirst);
         }
-        if (trunkAncestor != root) {
-            addWrites(trunkAncestor, newestFirst);
+        for (Layer current = trunkAncestor; current != root; current = requireNonNull(current.parent)) {
+            addWrites(current, newestFirst);
         }
         if (trunkAncestor != trunkEnd) {
             newestFirst.addAll(listUndoRuns(trunkAncestor, trunkEnd).reversed());

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the root's runs are folded into the base. Those of another layer first move to the root in a {@link
  * RewriteTask.CopyOut}, which leaves undo runs in their place. The layers with undo runs lie on one path from the root,
- * the <em>trunk</em>, and only its two ends have other sources.
+ * the <em>trunk</em>. Between its two ends, a layer has runs only after the repair of a range, and only at addresses
+ * that no undo run of a descendant has.
  */
 public final class LayerTree {
     /** A layer's sources at one moment. None of them is written again. */

@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.Layers;
 import dev.custody.storage.file.StorageContext;
 import java.util.Arrays;
@@ -47,6 +48,13 @@ public final class Memtable implements BlockSource {
 
     void setLastWriteIndex(long index) {
         lastWriteIndex = index;
+    }
+
+    public static Memtable createZeroes(AddressRange range) {
+        var memtable = new Memtable();
+        var extent = new Extent(range.startAddress(), range.endAddress(), true);
+        memtable.writeBlocks(BlockBatch.create(List.of(extent), new byte[0]), "", 0);
+        return memtable;
     }
 
     @Override

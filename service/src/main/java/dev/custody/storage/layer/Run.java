@@ -3,11 +3,13 @@ package dev.custody.storage.layer;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.Stored;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.Layers;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param references null for a packed run
  * @param startPosition 0 unless a {@link RunSplit} has removed lower addresses; no segment before it is then needed
+ * @param excludedRanges sorted ranges in which the run has no write, whatever its file holds; {@code changes} still counts those
  */
 public record Run(
         @Stored("fileName") String fileName,
@@ -27,7 +30,8 @@ public record Run(
         @Stored("fenceTablePosition") long fenceTablePosition,
         @Stored("changes") Layers.ChangeEstimate changes,
         @Stored("references") @Nullable References references,
-        @Stored("startPosition") long startPosition)
+        @Stored("startPosition") long startPosition,
+        @Stored("excludedRanges") @Nullable List<AddressRange> excludedRanges)
         implements BlockSource {
     /** A fence: the segment's start address, end address, file position (8 bytes each) and index length (4). */
     static final int FENCE_BYTES = 28;
@@ -93,7 +97,34 @@ public record Run(
                 fenceTablePosition,
                 partChanges,
                 references,
-                partPosition);
+                partPosition,
+                excludedRanges);
+    }
+
+    /** Returns this run without its writes in {@code ranges}, unless nothing would remain. It reads no index. */
+    Optional<Run> excludeRanges(List<AddressRange> ranges) {
+        List<AddressRange> merged = AddressRange.mergeRanges(listExcludedRanges(), ranges).stream()
+                .filter(range -> range.startAddress() < endAddress && startAddress < range.endAddress())
+                .toList();
+        if (merged.isEmpty()) {
+            return Optional.of(this);
+        }
+        return merged.getFirst().containsRange(new AddressRange(startAddress, endAddress))
+                ? Optional.empty()
+                : Optional.of(new Run(
+                        fileName,
+                        startAddress,
+                        endAddress,
+                        segmentCount,
+                        fenceTablePosition,
+                        changes,
+                        references,
+                        startPosition,
+                        merged));
+    }
+
+    List<AddressRange> listExcludedRanges() {
+        return excludedRanges == null ? List.of() : excludedRanges;
     }
 
     /** Returns whether this is what an earlier slice of a rewrite has left of a run. */
@@ -129,7 +160,8 @@ public record Run(
     /** Returns whether {@code newer} has so few gaps that it is certain to overwrite over half of this run's data. */
     public boolean isMostlyOverwrittenBy(Run newer) {
         long gapBlockCount = newer.endAddress - newer.startAddress - newer.changes.blockCount();
-        return newer.startAddress <= startAddress
+        return newer.excludedRanges == null
+                && newer.startAddress <= startAddress
                 && endAddress <= newer.endAddress
                 && changes.dataBlockCount() > 2 * gapBlockCount;
     }

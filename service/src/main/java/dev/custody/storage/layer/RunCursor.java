@@ -2,6 +2,7 @@ package dev.custody.storage.layer;
 
 import static dev.custody.model.Blocks.END_ADDRESS;
 
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.IndexCache;
 import dev.custody.storage.file.StorageContext;
@@ -33,6 +34,33 @@ final class RunCursor implements BlockSource.Cursor {
         if (address >= run.endAddress()) {
             return new Mapping.Gap(address, END_ADDRESS);
         }
+        long limit = run.endAddress();
+        for (AddressRange excluded : run.listExcludedRanges()) {
+            if (address < excluded.startAddress()) {
+                limit = Math.min(limit, excluded.startAddress());
+            } else if (address < excluded.endAddress()) {
+                return new Mapping.Gap(address, excluded.endAddress());
+            }
+        }
+        try {
+            Mapping mapping = readMapping(address);
+            return mapping.endAddress() > limit ? mapping.slice(address, limit) : mapping;
+        } catch (CorruptDataException damage) {
+            throw damage.limitToRange(findDamagedRange(address));
+        }
+    }
+
+    @Override
+    public long findDamageEnd(long address) {
+        return findDamagedRange(address).endAddress();
+    }
+
+    /** Returns the file position of the first segment that ends after {@code address}. */
+    long findSegmentPosition(long address) {
+        return findFenceEndingAfter(address).position();
+    }
+
+    private Mapping readMapping(long address) {
         if (segment == null || address >= segment.getEndAddress()) {
             Fence fence = findFenceEndingAfter(address);
             if (address < fence.startAddress()) {
@@ -45,23 +73,19 @@ final class RunCursor implements BlockSource.Cursor {
                             SegmentIndex.class,
                             encoded -> new SegmentIndex(run, fence.position(), encoded));
         }
-        Mapping mapping = segment.findMapping(run, address);
-        return mapping.endAddress() > run.endAddress() ? mapping.slice(address, run.endAddress()) : mapping;
+        return segment.findMapping(run, address);
     }
 
-    /** A damaged fence page hides the bounds of all later segments too. */
-    @Override
-    public long findDamageEnd(long address) {
+    /** The search for any segment may pass through a damaged fence page. */
+    private AddressRange findDamagedRange(long address) {
         try {
-            return Math.min(run.endAddress(), findFenceEndingAfter(address).endAddress());
+            Fence fence = findFenceEndingAfter(address);
+            return new AddressRange(
+                    Math.clamp(fence.startAddress(), run.startAddress(), address),
+                    Math.min(run.endAddress(), fence.endAddress()));
         } catch (CorruptDataException _) {
-            return run.endAddress();
+            return new AddressRange(run.startAddress(), run.endAddress());
         }
-    }
-
-    /** Returns the file position of the first segment that ends after {@code address}. */
-    long findSegmentPosition(long address) {
-        return findFenceEndingAfter(address).position();
     }
 
     private Fence findFenceEndingAfter(long address) {

@@ -47,7 +47,7 @@ public record RunSplit(List<Run> lowerRuns, List<Run> upperRuns) {
             }
             address = mapping.endAddress();
         }
-        while (cursor.findMapping(address) instanceof Mapping.Gap gap) {
+        while (address < run.endAddress() && cursor.findMapping(address) instanceof Mapping.Gap gap) {
             address = gap.endAddress();
         }
         ChangeEstimate total = run.changes();
@@ -57,7 +57,11 @@ public record RunSplit(List<Run> lowerRuns, List<Run> upperRuns) {
                 total.blockCount() - blockCount,
                 total.dataBlockCount() - dataBlockCount,
                 total.extentCount() - extentCount + (last.endAddress() == address ? 1 : 0));
-        lowerRuns.add(run.createPart(run.startAddress(), last.endAddress(), lowerChanges, run.startPosition()));
-        upperRuns.add(run.createPart(address, run.endAddress(), upperChanges, cursor.findSegmentPosition(address)));
+        // Excluded ranges can leave either part without a write.
+        long lowerEndAddress = Math.max(last.endAddress(), run.startAddress() + 1);
+        lowerRuns.add(run.createPart(run.startAddress(), lowerEndAddress, lowerChanges, run.startPosition()));
+        if (address < run.endAddress()) {
+            upperRuns.add(run.createPart(address, run.endAddress(), upperChanges, cursor.findSegmentPosition(address)));
+        }
     }
 }

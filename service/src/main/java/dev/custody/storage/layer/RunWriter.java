@@ -92,7 +92,15 @@ public final class RunWriter {
         fencePages.forEach(page -> file.appendBytes(Checksums.appendChecksum(page)));
         var changes = new Layers.ChangeEstimate(blockCount, dataBlockCount, extentCount);
         return List.of(new Run(
-                file.getName(), startAddress, endAddress, segmentCount, fenceTablePosition, changes, references, 0));
+                file.getName(),
+                startAddress,
+                endAddress,
+                segmentCount,
+                fenceTablePosition,
+                changes,
+                references,
+                0,
+                null));
     }
 
     private void writeIndex(List<Extent> extents, ByteBuffer index) {

@@ -60,6 +60,6 @@ class CompactionPolicyTest {
     private static Run createRun(long startAddress, long endAddress) {
         long blockCount = endAddress - startAddress;
         var changes = new Layers.ChangeEstimate(blockCount, blockCount, 0);
-        return new Run(startAddress + "-" + endAddress, startAddress, endAddress, 1, 0, changes, null, 0);
+        return new Run(startAddress + "-" + endAddress, startAddress, endAddress, 1, 0, changes, null, 0, null);
     }
 }

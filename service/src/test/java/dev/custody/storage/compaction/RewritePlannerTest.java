@@ -43,6 +43,6 @@ class RewritePlannerTest {
     private static Run createRun(String fileName, long startAddress) {
         long blockCount = END_ADDRESS - startAddress;
         var changes = new Layers.ChangeEstimate(blockCount, blockCount, 1);
-        return new Run(fileName, startAddress, END_ADDRESS, 1, 0, changes, null, startAddress * BLOCK_BYTES);
+        return new Run(fileName, startAddress, END_ADDRESS, 1, 0, changes, null, startAddress * BLOCK_BYTES, null);
     }
 }

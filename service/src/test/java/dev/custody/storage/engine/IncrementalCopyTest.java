@@ -3,6 +3,7 @@ package dev.custody.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CopyStaging;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
@@ -86,6 +87,16 @@ class IncrementalCopyTest {
     /** Whether the sources have tracked every change, and the target has never diverged. */
     private boolean mustReuseTarget = true;
 
+    private boolean replacesRanges;
+
+    /** Each copy also discards random ranges of the target, and must restore them in every layer. */
+    @ParameterizedTest
+    @MethodSource("dev.custody.storage.engine.StoreModelTest#listSeeds")
+    void matchesReferenceAfterRepairsOfRanges(long seed) {
+        replacesRanges = true;
+        matchesReferenceAfterInterruptedRepairs(seed);
+    }
+
     @ParameterizedTest
     @MethodSource("dev.custody.storage.engine.StoreModelTest#listSeeds")
     void matchesReferenceAfterInterruptedRepairs(long seed) {
@@ -167,10 +178,10 @@ class IncrementalCopyTest {
         Node source = workload.chooseFrom(sources);
         CopyStaging staging = target.store.getGroup().getStaging();
         target.store.scheduler.runUntil("the target is ready", staging::prepareImport, TIMEOUT);
-        ReplicaExport export = source.store.getGroup().startExport(staging.listBases(true));
+        List<CopyBasis> bases = staging.listBases(replacesRanges ? workload.drawRanges() : List.of());
+        ReplicaExport export = source.store.getGroup().startExport(bases);
         if (mustReuseTarget && (target.store.getGroup().getAppliedIndex() > 0 || staging.getStagedBytes() > 0)) {
-            assertThat(export.getHeader().basis())
-                    .isEqualTo(staging.listBases(true).getFirst());
+            assertThat(export.getHeader().basis()).isEqualTo(bases.getFirst());
         }
         ReplicaImport copy = staging.startImport(export.getHeader());
         for (int count = 0; count < maxChunkCount; count++) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
@@ -133,6 +134,14 @@ public final class RandomWorkload {
 
     private static void rejectDamage(CorruptDataException damage) {
         throw new AssertionError("a background read of an intact volume failed", damage);
+    }
+
+    List<AddressRange> drawRanges() {
+        return AddressRange.mergeRanges(
+                drawExtents().stream()
+                        .map(extent -> new AddressRange(extent.startAddress(), extent.endAddress()))
+                        .toList(),
+                List.of());
     }
 
     private long drawAddress() {

@@ -105,7 +105,7 @@ class ReplicaCopyTest {
     private ReplicaHeader copyChanges() {
         CopyStaging staging = target.getGroup().getStaging();
         target.scheduler.runUntil("the target is ready", staging::prepareImport, Duration.ofSeconds(20));
-        ReplicaExport export = source.getGroup().startExport(staging.listBases(true));
+        ReplicaExport export = source.getGroup().startExport(staging.listBases(List.of()));
         ReplicaChunk chunk = source.readChunk(export, 256);
         export.close();
         ReplicaImport copy = staging.startImport(export.getHeader());

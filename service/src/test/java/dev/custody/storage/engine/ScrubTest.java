@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScrubTest {
     private static final long CHILD = 1;
@@ -79,6 +81,33 @@ class ScrubTest {
         }
 
         assertThat(fixture.reportedDamage).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1L << 30, 23_500_000_000_000L, 60_000_000_000_000L})
+    void coversShardWithinTwoWeeks(long storedBytes) {
+        long stepCount = storedBytes / BLOCK_BYTES / Scrubber.computeStepBlockCount(storedBytes);
+
+        assertThat(Duration.ofMillis(100 * stepCount)).isLessThan(Duration.ofDays(14));
+    }
+
+    @Test
+    void readsSparseLayersOnceWhileItPassesDenseOne() {
+        int layerCount = 20;
+        for (int address = 0; address < 2048; address += 64) {
+            fixture.write(ROOT, TestBlocks.createData(address, 64, 1));
+        }
+        for (long layerId = 1; layerId <= layerCount; layerId++) {
+            fixture.createLayer(layerId, layerId - 1);
+            fixture.write(layerId, TestBlocks.createData(2000, 48, 1 + layerId));
+        }
+        fixture.scheduler.runFor(INTERVAL.dividedBy(2));
+        long previousBytes = volume.getReadByteCount();
+
+        fixture.scheduler.runFor(INTERVAL);
+
+        long storedBytes = (2048L + layerCount * 48L) * BLOCK_BYTES;
+        assertThat(volume.getReadByteCount() - previousBytes).isBetween(storedBytes, storedBytes * 11 / 10);
     }
 
     private void restartAfter(Duration uptime) {

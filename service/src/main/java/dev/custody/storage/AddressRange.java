@@ -1,0 +1,37 @@
+package dev.custody.storage;
+
+import dev.custody.model.Stored;
+import dev.custody.model.Wire;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The addresses {@code [startAddress, endAddress)} in all layers of a group. */
+public record AddressRange(
+        @Wire(1) @Stored("startAddress") long startAddress,
+        @Wire(2) @Stored("endAddress") long endAddress) implements Serializable {
+    /** Returns the union, as sorted ranges that neither overlap nor touch. */
+    public static List<AddressRange> mergeRanges(List<AddressRange> first, List<AddressRange> second) {
+        List<AddressRange> merged = new ArrayList<>();
+        Stream.concat(first.stream(), second.stream())
+                .sorted(Comparator.comparingLong(AddressRange::startAddress))
+                .forEachOrdered(range -> {
+                    if (merged.isEmpty() || merged.getLast().endAddress < range.startAddress) {
+                        merged.add(range);
+                    } else if (merged.getLast().endAddress < range.endAddress) {
+                        merged.add(new AddressRange(merged.removeLast().startAddress, range.endAddress));
+                    }
+                });
+        return List.copyOf(merged);
+    }
+
+    public boolean containsRange(AddressRange other) {
+        return startAddress <= other.startAddress && other.endAddress <= endAddress;
+    }
+
+    public long countBlocks() {
+        return endAddress - startAddress;
+    }
+}
