@@ -43,4 +43,11 @@ primary instead logs its own value once (`confirmed`), which makes all replicas 
 
 The original MTU script is lost, so it remains an inference that one of these paths caused those four runs. The history checker now has the fault (`wrong_mtu`).
 One audit with three such faults kept `BOUNDED_LAG`: 11,470 writes, 4,025 of 10,095 statuses `held`, and no `cut`. The same audit of the earlier code passed
-too, so it does not reproduce those runs. One path remains by design: a standby group without a primary for 50 s counts as a cut, whatever the cause.
+too, so it does not reproduce those runs. One path remains by design: a standby group without a primary for 50 s counts as a cut, unless it has a quorum and is full.
+
+## A full standby
+
+A new group whose standby is full was suspected of being suspended as `cut`, because the standby would never commit its first entry. The guess was wrong: entries without blocks
+need no space and no credit, and `RpoSuspensionTest` passed unchanged, also with no free byte. Reading found a related path. After a failover, the new term's first entry can
+wait behind entries with blocks, for which a full follower withholds credit. That primary did not serve, so it answered no probe. It now answers from its lease while a member is full.
+The test drops those batches, since no run brought a real store into that state. Answering from the lease in every case was rejected: a standby that can never commit would stop production.

@@ -75,6 +75,12 @@ groups:
         annotations:
           summary: "{{ $value }} groups in {{ $labels.region }} are not protected"
 
+      - alert: CustodyDiskFailing
+        expr: max by (region, node) (custody_disk_failing) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Node {{ $labels.node }} in {{ $labels.region }} has a failing disk"
+
       # A node that is not ready may have an outdated view of the region.
       - alert: CustodyReplicaMissing
         expr: max by (region) (custody_region_missing_replica_groups and custody_ready == 1) > 0

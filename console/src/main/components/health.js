@@ -43,6 +43,20 @@ export function EnsembleNotice({ region, ensemble: { members } }) {
   );
 }
 
+/** @param {Pick<Schema<'NodeList'>, 'region' | 'nodes'>} props */
+export function FailingDiskNotices({ region, nodes }) {
+  return nodes
+    .filter((node) => node.failing_disk)
+    .map((node) =>
+      h(
+        Notice,
+        { tone: 'danger', title: `Node ${node.name} has a failing disk.` },
+        'To move its replicas: ',
+        h('code', null, `custody node drain ${node.name} --region ${region}`),
+      ),
+    );
+}
+
 /** Shows one notice for each number of remaining copies, the lowest first. @param {Pick<Schema<'NodeList'>, 'region' | 'missing_replicas'>} props */
 export function MissingReplicaNotices({ region, missing_replicas: missingReplicas }) {
   return [...new Set(missingReplicas.map((entry) => entry.in_sync_count))].sort().map((inSyncCount) => {

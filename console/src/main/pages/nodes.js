@@ -124,5 +124,8 @@ function describeState(node) {
   if (node.state === 'down') {
     return { tone: 'danger', text: 'Down' };
   }
+  if (node.failing_disk) {
+    return { tone: 'danger', text: node.draining ? 'Failing disk, draining' : 'Failing disk' };
+  }
   return node.draining ? { tone: 'busy', text: 'Draining' } : { tone: 'good', text: 'Up' };
 }

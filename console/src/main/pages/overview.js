@@ -2,7 +2,7 @@ import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge, Card, Facts, Icon } from '../components/basics.js';
 import { ClientEntryNotices } from '../components/client-entries.js';
-import { EnsembleNotice, MissingReplicaNotices, StallNotices } from '../components/health.js';
+import { EnsembleNotice, FailingDiskNotices, MissingReplicaNotices, StallNotices } from '../components/health.js';
 import { StatusCounts } from '../components/job-status.js';
 import { JobTable } from '../components/job-tables.js';
 import { Page } from '../components/page.js';
@@ -28,6 +28,7 @@ export function OverviewPage({ session, fleet }) {
     Page,
     { title: 'Overview', polls: fleet.polls },
     polls.map(({ data, isCurrent }) => isCurrent && data && h(EnsembleNotice, data)),
+    polls.map(({ data, isCurrent }) => isCurrent && data && h(FailingDiskNotices, data)),
     polls.map(({ data, isCurrent }) => isCurrent && data && h(MissingReplicaNotices, data)),
     h(StallNotices, fleet),
     h(WriteRestrictionNotices, { groups: fleet.groups }),

@@ -194,6 +194,10 @@ final class RegionRoutes {
                 groups.size() - statuses.size(),
                 nodeList.missingReplicas(),
                 listAwaitedNodes(groups, nodeList),
+                nodeList.nodes().stream()
+                        .filter(NodeList.NodeView::failingDisk)
+                        .map(NodeList.NodeView::name)
+                        .toList(),
                 listKeptCopies(),
                 nodeList.ensemble().hasQuorum() ? maintenance.describeBlockedDrains() : Map.of(),
                 (int) statuses.stream()
@@ -329,6 +333,7 @@ final class RegionRoutes {
                 state == NodeState.UP,
                 node.storage(),
                 node.draining(),
+                state == NodeState.UP && node.failingDisk(),
                 node.maintenanceEndMillis(),
                 state == NodeState.UP && node.live()
                         ? new NodeSpace(

@@ -154,12 +154,13 @@ final class LoadTable {
 
     /**
      * Returns the candidates that are equally the best for a further replica beside {@code keptReplicas}: live ones first, then
-     * those with space, then those on which the copy fits, then those in the rack that holds the fewest.
+     * those with space, then those on which the copy fits, then those with a healthy disk, then those in the rack that holds the fewest.
      */
     List<NodeStatus> listBestTargets(Placement placement, List<String> keptReplicas) {
         Comparator<NodeStatus> order = Comparator.comparing((NodeStatus node) -> !node.live())
                 .thenComparing(node -> !hasSpace(node))
                 .thenComparing(node -> !fitsCopy(placement, node))
+                .thenComparing(NodeStatus::failingDisk)
                 .thenComparingInt(node -> racks.countNodesInSameRack(node.name(), keptReplicas));
         List<NodeStatus> others = candidates.stream()
                 .filter(node -> canAddReplica(placement, node) && !keptReplicas.contains(node.name()))
@@ -232,7 +233,9 @@ final class LoadTable {
     }
 
     boolean acceptsOptionalCopy(NodeStatus target) {
-        return hasSpace(target) && getTotals(target.name()).incomingCount < MAX_INCOMING_COPY_COUNT;
+        return !target.failingDisk()
+                && hasSpace(target)
+                && getTotals(target.name()).incomingCount < MAX_INCOMING_COPY_COUNT;
     }
 
     boolean acceptsCopy(Placement placement, NodeStatus target) {

@@ -17,7 +17,8 @@ record Membership(
         Supplier<NodeRegistration> currentRegistration,
         LongSupplier availableBytes,
         Supplier<List<String>> unreachableNodes,
-        WaitingCopies waitingCopies) {
+        WaitingCopies waitingCopies,
+        FailingDisks failingDisks) {
     /** Free space and capacity are published when they have changed by this fraction of the capacity, as every node reads each write. */
     private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
 
@@ -32,7 +33,11 @@ record Membership(
         featureLevels.raiseLevel();
         String path = Znodes.LIVE + "/" + name;
         Liveness liveness = new Liveness(
-                availableBytes.getAsLong(), unreachableNodes.get(), Map.of(), waitingCopies.listSmallestCopies());
+                availableBytes.getAsLong(),
+                unreachableNodes.get(),
+                Map.of(),
+                waitingCopies.listSmallestCopies(),
+                failingDisks.getLocalRank());
         if (!StoreClient.deleteUnlessOwned(curator, path)) {
             StoreClient.tryWrite(
                     () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
@@ -63,6 +68,7 @@ record Membership(
         Liveness published = caches.liveNodes().getValues().get(registration.name());
         return published == null
                 || !published.unreachableNodes().equals(current.unreachableNodes())
+                || published.failingDiskRank() != current.failingDiskRank()
                 || !published.waitingCopies().equals(current.waitingCopies())
                 || Math.abs(published.availableBytes() - current.availableBytes())
                         > registration.capacityBytes() * PUBLISHED_CHANGE_FRACTION;

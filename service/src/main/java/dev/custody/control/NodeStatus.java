@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param availableBytes the free space there, as last reported
  * @param replicaCount the groups that it stores or is to receive
  * @param driverNames null if the node last ran a release that did not publish them
+ * @param failingDisk whether the node reports that its syncs are far slower than its peers'
  */
 public record NodeStatus(
         String name,
@@ -30,4 +31,5 @@ public record NodeStatus(
         long availableBytes,
         int replicaCount,
         int primaryCount,
-        @Nullable List<String> driverNames) {}
+        @Nullable List<String> driverNames,
+        boolean failingDisk) {}

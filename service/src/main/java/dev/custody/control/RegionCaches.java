@@ -147,7 +147,8 @@ record RegionCaches(
                             liveness == null ? 0 : liveness.availableBytes(),
                             replicaCounts.getOrDefault(node.name(), 0),
                             primaryCounts.getOrDefault(node.name(), 0),
-                            node.driverNames());
+                            node.driverNames(),
+                            liveness != null && liveness.failingDiskRank() > 0);
                 })
                 .toList();
     }

@@ -34,11 +34,13 @@ final class ShardCatalog implements Catalog {
      */
     private static final int MAX_IN_FLIGHT_PROPOSAL_COUNT = 32;
 
+    private final int shardIndex;
     private final EventLoop loop;
     private final CuratorFramework curator;
     private final RegionCaches caches;
     private final GroupCreator groupCreator;
     private final StopOrder stopOrder;
+    private final FailingDisks failingDisks;
     private final Map<UUID, Placement> placements = new LinkedHashMap<>();
     /** Of all shards. The cache's thread writes it. */
     private final Set<String> placedNames = ConcurrentHashMap.newKeySet();
@@ -54,20 +56,24 @@ final class ShardCatalog implements Catalog {
     private int inFlightProposalCount;
 
     ShardCatalog(
+            int shardIndex,
             EventLoop loop,
             CuratorFramework curator,
             RegionCaches caches,
             GroupCreator groupCreator,
-            StopOrder stopOrder) {
+            StopOrder stopOrder,
+            FailingDisks failingDisks) {
+        this.shardIndex = shardIndex;
         this.loop = loop;
         this.curator = curator;
         this.caches = caches;
         this.groupCreator = groupCreator;
         this.stopOrder = stopOrder;
+        this.failingDisks = failingDisks;
     }
 
     /** Tasks that are queued on the loop after this call see all the placements that {@code cache} holds now. */
-    void followCache(ZnodeCache<Placement> cache, int shardIndex) {
+    void followCache(ZnodeCache<Placement> cache) {
         cache.addListener((groupName, placement) -> {
             if (placement != null) {
                 placedNames.add(groupName);
@@ -98,6 +104,16 @@ final class ShardCatalog implements Catalog {
     @Override
     public Collection<String> listStorageNodes() {
         return caches.listStorageNodes();
+    }
+
+    @Override
+    public List<String> listFailingNodes() {
+        return failingDisks.listFailingNodes();
+    }
+
+    @Override
+    public void reportFailingDisk(boolean isFailing) {
+        failingDisks.recordReport(shardIndex, isFailing);
     }
 
     @Override

@@ -76,12 +76,14 @@ final class Znodes {
      * @param unreachableNodes those from which the node receives nothing on its node port
      * @param copyBytesByGroup unused; the records of 0.3.0 have it, and outlast an upgrade until their sessions expire
      * @param waitingCopies see {@link WaitingCopies}
+     * @param failingDiskRank 0 for a healthy disk; otherwise above the ranks that were published when the disk was found failing
      */
     record Liveness(
             @Stored("availableBytes") long availableBytes,
             @Stored("unreachableNodes") List<String> unreachableNodes,
             @Stored("copyBytesByGroup") Map<UUID, Long> copyBytesByGroup,
-            @Stored("waitingCopies") List<WaitingCopy> waitingCopies) {
+            @Stored("waitingCopies") List<WaitingCopy> waitingCopies,
+            @Stored("failingDiskRank") long failingDiskRank) {
         Liveness {
             unreachableNodes = Objects.requireNonNullElse(unreachableNodes, List.of());
             copyBytesByGroup = Objects.requireNonNullElse(copyBytesByGroup, Map.of());

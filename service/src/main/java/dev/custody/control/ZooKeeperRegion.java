@@ -50,6 +50,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final StorageReportReader reportReader;
     private final WaitingCopies waitingCopies = new WaitingCopies();
     private final StopOrder stopOrder = new StopOrder();
+    private final FailingDisks failingDisks;
     private final RecoveryFence fence;
     private final GroupCreator groupCreator;
     private final ControllerElection election;
@@ -78,8 +79,15 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         NodeRegistration registration = currentRegistration.get();
         reporter = new StorageReporter(curator, registration.capacityBytes());
         reportReader = new StorageReportReader(curator, caches);
+        failingDisks = new FailingDisks(caches.liveNodes(), () -> sessionWorker.execute(this::publishNode));
         membership = new Membership(
-                curator, caches, currentRegistration, availableBytes, () -> unreachableNodes, waitingCopies);
+                curator,
+                caches,
+                currentRegistration,
+                availableBytes,
+                () -> unreachableNodes,
+                waitingCopies,
+                failingDisks);
         fence = new RecoveryFence(curator, caches);
         groupCreator = new GroupCreator(curator, caches, reportReader, fence, placementWorker);
         election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);
@@ -150,8 +158,9 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
     public Catalog createCatalog(int shardIndex, EventLoop loop) {
-        ShardCatalog catalog = new ShardCatalog(loop, curator, caches, groupCreator, stopOrder);
-        catalog.followCache(caches.placements(), shardIndex);
+        ShardCatalog catalog =
+                new ShardCatalog(shardIndex, loop, curator, caches, groupCreator, stopOrder, failingDisks);
+        catalog.followCache(caches.placements());
         return catalog;
     }
 

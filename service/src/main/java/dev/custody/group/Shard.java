@@ -229,9 +229,10 @@ public final class Shard {
         }
     }
 
+    /** A full standby is no cut, even if its new primary cannot commit. */
     private boolean leadsGroup(UUID groupId) {
         GroupPrimary primary = services.primaries().get(groupId);
-        return primary != null && primary.holdsLease();
+        return primary != null ? primary.holdsLease() : replicaManager.leadsQuorumWithoutSpace(groupId);
     }
 
     private boolean deliverToPrimary(String peerNode, MirrorMessage message) {

@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.model.Placement;
 import java.util.Collection;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,12 @@ public interface Catalog {
 
     /** Lists the region's registered storage nodes, running or not. */
     Collection<String> listStorageNodes();
+
+    /** Lists the running nodes that report a failing disk, in the order of their reports. Only the first is excluded. */
+    List<String> listFailingNodes();
+
+    /** Publishes this shard's finding. The node is listed while any of its shards reports true. */
+    void reportFailingDisk(boolean isFailing);
 
     /** Calls {@code listener} with every placement of this shard, and then with each newer version seen. */
     void addListener(Consumer<Placement> listener);

@@ -37,6 +37,10 @@ final class CopyReceiver {
     private @Nullable ReplicaImport replicaImport;
     private long receivedChunkCount;
     private long writtenChunkCount;
+
+    /** Stays behind {@link #writtenChunkCount} while background work is paused, which closes the sender's window. */
+    private long reportedChunkCount;
+
     private long lastMessageTick;
     private long reservedBytes;
     private boolean isAccepted;
@@ -166,10 +170,18 @@ final class CopyReceiver {
     }
 
     private void sendProgress(long lossRound) {
+        if (!context.store().isBackgroundPaused()) {
+            reportedChunkCount = writtenChunkCount;
+        }
         context.outbox()
                 .send(
                         primaryNode,
                         new CopyProgress(
-                                offer.groupId(), offer.term(), offer.sessionId(), writtenChunkCount, lossRound, bases));
+                                offer.groupId(),
+                                offer.term(),
+                                offer.sessionId(),
+                                reportedChunkCount,
+                                lossRound,
+                                bases));
     }
 }

@@ -6,6 +6,7 @@ import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class FailureDetector {
 
         long busyUntilTick;
         long advancingUntilTick;
+        long syncMillis;
     }
 
     private final EventLoop loop;
@@ -137,6 +139,14 @@ final class FailureDetector {
         return node != null && !isStopping(node);
     }
 
+    /** Lists the sync times in the last replies of the nodes that are alive. */
+    List<Long> listPeerSyncMillis() {
+        return peers.values().stream()
+                .filter(peer -> peer.lastResponder != null && isAlive(peer.lastResponder))
+                .map(peer -> peer.syncMillis)
+                .toList();
+    }
+
     /** Records that a message other than a heartbeat has passed to or from {@code nodeName}. */
     void recordTraffic(String nodeName) {
         Peer peer = peers.get(nodeName);
@@ -210,6 +220,7 @@ final class FailureDetector {
         boot.stopping |= reply.stopping();
         boot.lastReplyTick = tickCount;
         peer.lastResponder = sender;
+        peer.syncMillis = reply.syncMillis();
         // Boot IDs are unordered. The sender is the later boot if it was running after the other one had started.
         for (Map.Entry<Long, Boot> entry : peer.boots.entrySet()) {
             Boot other = entry.getValue();

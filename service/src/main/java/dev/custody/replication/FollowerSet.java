@@ -289,7 +289,7 @@ final class FollowerSet {
                 .toList();
     }
 
-    /** Keeps one follower for each live required member, and for each other involved boot that is not stopping. */
+    /** Keeps one follower for each live required member, and for each other involved boot that is neither stopping nor excluded. */
     private void updateFollowers(Placement placement) {
         List<NodeId> targets = new ArrayList<>(requiredMembers);
         targets.removeIf(member -> !context.detector().isAlive(member));
@@ -298,6 +298,7 @@ final class FollowerSet {
             if (node != null
                     && !node.equals(context.localNode())
                     && !context.detector().isStopping(node)
+                    && !isExcluded(node)
                     && !placement.recovery().keptTerms().containsKey(nodeName)
                     && !containsName(targets, nodeName)) {
                 targets.add(node);
@@ -371,12 +372,29 @@ final class FollowerSet {
         if (!shortage.isFull(context.localNode()) && !primary.getCopy().isDamaged()) {
             removeIfEnoughRemain(members, shortage::isFull);
         }
+        removeIfEnoughRemain(members, member -> !member.equals(context.localNode()) && isExcluded(member));
         // A member that leaves deletes its copy, which may hold what the image of a damaged primary lacks.
         if (Placements.coversReplicas(placement, members) && !primary.getCopy().isDamaged()) {
             members.removeIf(member ->
                     !member.equals(context.localNode()) && !placement.replicas().contains(member.name()));
         }
         return members;
+    }
+
+    /** Returns whether {@code node} has the region's first failing disk, and two healthy members are in sync beside it. */
+    private boolean isExcluded(NodeId node) {
+        List<String> failingNodes = context.catalog().listFailingNodes();
+        if (failingNodes.indexOf(node.name()) != 0) {
+            return false;
+        }
+        List<NodeId> healthyMembers = new ArrayList<>(listSuccessors());
+        if (!primary.getCopy().isDamaged()) {
+            healthyMembers.add(context.localNode());
+        }
+        healthyMembers.removeIf(member -> failingNodes.contains(member.name())
+                || context.detector().isStopping(member)
+                || shortage.isFull(member));
+        return healthyMembers.size() >= Placements.MIN_COPY_COUNT;
     }
 
     /** Two members that fail together are suspected in different ticks. The second must not outlast the first in the set. */
@@ -398,14 +416,15 @@ final class FollowerSet {
     private @Nullable NodeId chooseSuccessor(Placement placement) {
         boolean isPreferred =
                 placement.replicas().getFirst().equals(context.localNode().name());
-        boolean mustHandOver =
-                primary.getCopy().isDamaged() || context.detector().isLocalNodeStopping();
+        boolean mustHandOver = primary.getCopy().isDamaged()
+                || context.detector().isLocalNodeStopping()
+                || isExcluded(context.localNode());
         boolean isFull = shortage.isFull(context.localNode());
         if (!mustHandOver && !isFull && isPreferred && requestedSuccessorNames.isEmpty()) {
             return null;
         }
         List<NodeId> successors = listSuccessors().stream()
-                .filter(member -> !context.detector().isStopping(member))
+                .filter(member -> !context.detector().isStopping(member) && !isExcluded(member))
                 .toList();
         if (successors.isEmpty()) {
             return null;

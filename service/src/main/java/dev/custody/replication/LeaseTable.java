@@ -57,7 +57,8 @@ final class LeaseTable {
                 store.getAvailableBytes(),
                 detector.isLocalNodeStopping(),
                 store.getStateBudget().getLocalUsage(),
-                store.getExtendedBytes());
+                store.getExtendedBytes(),
+                store.measureSyncMillis());
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

@@ -263,6 +263,14 @@ final class Primary implements Role, ReplicatedLog {
         return export;
     }
 
+    /** Returns whether a quorum grants the lease, and a member is full, which can keep the term's first entry from committing. */
+    boolean hasQuorumWithoutSpace() {
+        Placement placement = replica.getPlacement();
+        return holdsLease()
+                && placement.inSync().size() >= Placements.getMinInSyncCount(placement)
+                && getMinAvailableBytes() == 0;
+    }
+
     boolean isServing() {
         return serving;
     }

@@ -74,6 +74,10 @@ final class Replica {
         return role instanceof Primary primary ? primary.getFollowers().listWaitingCopies() : List.of();
     }
 
+    boolean leadsQuorumWithoutSpace() {
+        return role instanceof Primary primary && primary.hasQuorumWithoutSpace();
+    }
+
     LogReport createReport() {
         LogPosition lastPosition = copy.getLastPosition();
         return new LogReport(

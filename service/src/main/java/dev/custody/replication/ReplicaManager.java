@@ -48,9 +48,6 @@ public final class ReplicaManager {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
     private static final int MAX_CONCURRENT_COPY_COUNT = 2;
 
-    /** A node whose sync or read takes longer stops answering, so that its groups go on without it. */
-    static final int SYNC_TIMEOUT_TICKS = 80;
-
     private final Network network;
     private final StateMachine.Factory factory;
     private final ReplicationContext context;
@@ -59,8 +56,8 @@ public final class ReplicaManager {
     /** Stored groups whose placement has not been seen. They are left alone, because the catalog may be loading. */
     private final Set<UUID> unplacedGroups = new HashSet<>();
 
-    private volatile boolean isDiskHung;
-    private int pendingSyncTicks;
+    private final LocalHealth health;
+    private List<String> failingNodes = List.of();
 
     public ReplicaManager(
             EventLoop loop, Network network, Catalog catalog, ShardStore store, StateMachine.Factory factory) {
@@ -68,6 +65,7 @@ public final class ReplicaManager {
         this.factory = factory;
         var reconcileTask = new CoalescedTask(loop, () -> replicas.values().forEach(Replica::reconcileState));
         var detector = new FailureDetector(loop, network, reconcileTask::scheduleRun);
+        health = new LocalHealth(store, detector, catalog);
         var outbox = new Outbox(loop, network, store, detector);
         context = new ReplicationContext(
                 network.getLocalNode(),
@@ -137,6 +135,12 @@ public final class ReplicaManager {
         return replica == null ? null : replica.getCopy().getStateMachine();
     }
 
+    /** See {@link Primary#hasQuorumWithoutSpace}. Such a primary may not serve yet. */
+    public boolean leadsQuorumWithoutSpace(UUID groupId) {
+        Replica replica = replicas.get(groupId);
+        return replica != null && replica.leadsQuorumWithoutSpace();
+    }
+
     /** Like {@link ReplicatedLog#reportDamage}, for a replica in any role. Returns whether a later read of it may succeed. */
     public boolean reportDamage(UUID groupId, CorruptDataException cause) {
         Replica replica = replicas.get(groupId);
@@ -153,7 +157,7 @@ public final class ReplicaManager {
 
     /** Returns whether this shard has stopped answering because its disk has. Thread-safe. */
     public boolean isDiskHung() {
-        return isDiskHung;
+        return health.isDiskHung();
     }
 
     public long getHeldPayloadBytes() {
@@ -199,7 +203,7 @@ public final class ReplicaManager {
     }
 
     private @Nullable LogReport describeCopy(UUID groupId) {
-        if (isDiskHung) {
+        if (isDiskHung()) {
             return null;
         }
         Replica replica = replicas.get(groupId);
@@ -212,32 +216,24 @@ public final class ReplicaManager {
 
     private void handleTick() {
         network.deliverBatchedMessages();
-        monitorSync();
+        health.advanceTick();
         boolean hasNewSuspect = context.detector().advanceTick();
         context.leases().removeReplacedBoots();
         context.outbox().handleTick();
         context.payloadCache().evictPayloads();
         context.surveys().sendQueries();
-        for (Replica replica : List.copyOf(hasNewSuspect ? replicas.values() : context.unsettledReplicas())) {
+        List<String> previousFailingNodes = failingNodes;
+        failingNodes = context.catalog().listFailingNodes();
+        boolean affectsAllGroups = hasNewSuspect || !failingNodes.equals(previousFailingNodes);
+        for (Replica replica : List.copyOf(affectsAllGroups ? replicas.values() : context.unsettledReplicas())) {
             replica.reconcileState();
             deleteIfObsolete(replica);
         }
     }
 
-    private void monitorSync() {
-        isDiskHung = pendingSyncTicks >= SYNC_TIMEOUT_TICKS;
-        if (pendingSyncTicks++ == 0) {
-            context.store().probeDisk(() -> pendingSyncTicks = 0);
-        } else if (pendingSyncTicks == SYNC_TIMEOUT_TICKS) {
-            LOG.error(
-                    "a log sync or a read of the disk has been pending for {}; leaving the in-sync sets until it completes",
-                    FailureDetector.TICK_INTERVAL.multipliedBy(SYNC_TIMEOUT_TICKS));
-        }
-    }
-
     private void receiveMessage(NodeId sender, ReplicationMessage message) {
         // A survey from this node must find that it is the silent one, not the others.
-        if (pendingSyncTicks >= SYNC_TIMEOUT_TICKS && !(message instanceof CopyAnswer)) {
+        if (isDiskHung() && !(message instanceof CopyAnswer)) {
             return;
         }
         long bootId = context.localNode().bootId();

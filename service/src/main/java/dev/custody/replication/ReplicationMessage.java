@@ -38,6 +38,7 @@ public sealed interface ReplicationMessage extends Message {
      * @param stopping the sender is about to exit, and asks to be removed from the in-sync sets
      * @param stateUsage that of the sender's shard
      * @param extendedBytes see {@link dev.custody.storage.ShardStore#getExtendedBytes}; here and in a batch
+     * @param syncMillis see {@link dev.custody.storage.ShardStore#measureSyncMillis}
      */
     @Wire(16)
     record LeaseReply(
@@ -47,7 +48,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(4) long availableBytes,
             @Wire(5) boolean stopping,
             @Wire(6) StateBudget.@Nullable Usage stateUsage,
-            @Wire(7) long extendedBytes)
+            @Wire(7) long extendedBytes,
+            @Wire(20) long syncMillis)
             implements ReplicationMessage {}
 
     /**

@@ -28,6 +28,17 @@ public interface ShardStore {
         sync(callback);
     }
 
+    /** Returns the duration of the log's last write and sync, or the age of the running one if that is longer. */
+    long measureSyncMillis();
+
+    /** Appends an empty record, so that {@link #measureSyncMillis} is renewed although no group writes. */
+    void requestSyncSample();
+
+    /** Pauses the bulk and background work of all the node's shards for a second, so that syncs measure the disk alone. */
+    void pauseBackgroundWork();
+
+    boolean isBackgroundPaused();
+
     /** Returns how far checkpoints or the freeing of log and space have fallen behind: from 0 to 1, the maximum. */
     double measureBacklog();
 

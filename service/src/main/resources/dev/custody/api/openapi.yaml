@@ -1462,6 +1462,7 @@ components:
         live: {type: boolean, description: Whether the state is up}
         storage: {type: boolean}
         draining: {type: boolean}
+        failing_disk: {type: boolean, description: The node's syncs have taken over 1 s and ten times its peers' for 30 s}
         maintenance_end_millis: {type: [integer, 'null'], format: int64, description: Null unless the node is in maintenance}
         space: {oneOf: [{$ref: '#/components/schemas/NodeSpace'}, {type: 'null'}], description: Null unless the node is up}
         controller: {type: boolean}
@@ -1580,6 +1581,7 @@ components:
         unavailable_group_count: {type: integer}
         missing_replicas: {type: array, items: {$ref: '#/components/schemas/MissingReplica'}}
         awaited_nodes: {type: array, items: {type: string}, description: The stopped or silent or emptied nodes for which unavailable groups wait}
+        failing_disk_nodes: {type: array, items: {type: string}, description: The nodes that have failing_disk}
         kept_copies:
           type: object
           additionalProperties: {type: array, items: {type: string}}

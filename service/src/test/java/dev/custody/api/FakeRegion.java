@@ -246,7 +246,8 @@ final class FakeRegion implements Region, GroupClient {
                 0,
                 groups.size(),
                 groups.size(),
-                List.of("postgres")));
+                List.of("postgres"),
+                false));
     }
 
     @Override

@@ -214,6 +214,7 @@ class GroupRoutesTest {
                         1,
                         api.monitor.missingReplicas,
                         List.of("north-2"),
+                        List.of(),
                         Map.of(),
                         Map.of(),
                         1,

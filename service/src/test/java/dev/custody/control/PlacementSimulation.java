@@ -200,7 +200,8 @@ final class PlacementSimulation {
                                         report.node().name(), 0L),
                         0,
                         0,
-                        List.of()))
+                        List.of(),
+                        false))
                 .toList();
     }
 

@@ -672,7 +672,8 @@ class ReplicaPlannerTest {
                         availableBytes,
                         0,
                         0,
-                        List.of()));
+                        List.of(),
+                        false));
     }
 
     private List<Placement> planChanges() {

@@ -80,6 +80,16 @@ public final class InMemoryGroup {
             }
 
             @Override
+            public List<String> listFailingNodes() {
+                return List.of();
+            }
+
+            @Override
+            public void reportFailingDisk(boolean isFailing) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
             public void addListener(Consumer<Placement> listener) {
                 placements.forEach(listener);
             }

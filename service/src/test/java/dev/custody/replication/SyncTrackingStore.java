@@ -73,6 +73,26 @@ final class SyncTrackingStore implements ShardStore {
     }
 
     @Override
+    public long measureSyncMillis() {
+        return delegate.measureSyncMillis();
+    }
+
+    @Override
+    public void requestSyncSample() {
+        delegate.requestSyncSample();
+    }
+
+    @Override
+    public void pauseBackgroundWork() {
+        delegate.pauseBackgroundWork();
+    }
+
+    @Override
+    public boolean isBackgroundPaused() {
+        return delegate.isBackgroundPaused();
+    }
+
+    @Override
     public double measureBacklog() {
         return isBacklogForced ? 1 : delegate.measureBacklog();
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ public final class CatalogStore {
     private final List<View> views = new ArrayList<>();
     private final Set<String> disconnectedNodes = new HashSet<>();
     private final Set<String> nodeNames = new TreeSet<>();
+    private final Set<View> failingViews = new LinkedHashSet<>();
     private long generation;
     private Consumer<String> placementRequestHandler = _ -> {};
     private ProposalObserver proposalObserver = (_, _, _) -> () -> {};
@@ -84,6 +86,12 @@ public final class CatalogStore {
                 .map(placement ->
                         GroupRecovery.startGeneration(placement, generation).withVersion(placement.version() + 1))
                 .toList());
+    }
+
+    /** A report ends with its process, as an ephemeral znode does. */
+    public List<String> listFailingNodes() {
+        failingViews.removeIf(view -> view.loop.isKilled());
+        return failingViews.stream().map(view -> view.nodeName).toList();
     }
 
     /** Lists every node that has ever started. */
@@ -176,6 +184,16 @@ public final class CatalogStore {
         @Override
         public Collection<String> listStorageNodes() {
             return CatalogStore.this.listStorageNodes();
+        }
+
+        @Override
+        public List<String> listFailingNodes() {
+            return CatalogStore.this.listFailingNodes();
+        }
+
+        @Override
+        public void reportFailingDisk(boolean isFailing) {
+            runAtStore(isFailing ? () -> failingViews.add(this) : () -> failingViews.remove(this));
         }
 
         @Override

@@ -16,6 +16,8 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.SuspensionReason;
 import dev.custody.model.WriteRestriction;
+import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -136,6 +138,59 @@ final class RpoSuspensionTest {
         pair.link.setDropFilter(MirrorMessage.class::isInstance);
 
         assertHoldsWritesAtRpo(pair.north);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesOfANewGroupWhoseStandbyIsFull(boolean isReserveUsed) {
+        fillStandby(isReserveUsed);
+        var newSpec = new GroupSpec("new", 5, 60_000, RpoPolicy.ENFORCE, spec.labels(), spec.servers(), null, true);
+        pair.north.region().placeGroup(newSpec.name());
+        pair.north.awaitReply(newSpec.name(), new GroupRequest.ApplySpec(newSpec, false));
+        new ModelDisk(pair.north, newSpec.name(), null, new byte[1 << 20]).writeDenseRange(0, BLOCK_BYTES);
+
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        Status status = pair.north.awaitStatus(newSpec.name());
+        assertThat(status.rpoSuspension()).isNull();
+        assertThat(status.writeRestriction()).isEqualTo(WriteRestriction.HELD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesAfterAFailoverInAFullStandby(boolean isReserveUsed) {
+        fillStandby(isReserveUsed);
+        pair.findPrimary(pair.south).crash();
+
+        assertHoldsWritesAtRpo(pair.north);
+    }
+
+    /** The volumes fill while their logs are long, so the stores have a backlog that they may lack the space to clear. */
+    private void fillStandby(boolean isReserveUsed) {
+        for (int index = 0; index < 40; index++) {
+            pair.writeBytes(pair.north, 8 * BLOCK_BYTES);
+            pair.scheduler.runFor(Duration.ofMillis(100));
+        }
+        long freeBytes = isReserveUsed ? 0 : StorageOptions.SMALL.reservedBytes();
+        pair.south.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(freeBytes));
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+    }
+
+    /** The dropped batches stand for entries with blocks, for which a full follower withholds its credit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesWhileANewStandbyPrimaryCannotCommitOnlyIfItIsFull(boolean isFull) {
+        if (isFull) {
+            fillStandby(true);
+        }
+        pair.south.region().getNetwork().setDropFilter(ReplicationBatch.class::isInstance);
+        pair.findPrimary(pair.south).crash();
+
+        if (isFull) {
+            assertHoldsWritesAtRpo(pair.north);
+        } else {
+            pair.awaitStatus(pair.north, status -> status.rpoSuspension() == SuspensionReason.CUT);
+        }
     }
 
     private void applyPolicy(Site site, RpoPolicy policy) {

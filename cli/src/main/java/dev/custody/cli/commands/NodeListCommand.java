@@ -66,6 +66,7 @@ final class NodeListCommand extends ClusterCommand {
                     entry.region(),
                     Objects.requireNonNullElse(node.rack(), "-"),
                     Formats.formatEnum(node.state())
+                            + (node.failingDisk() ? ", failing disk" : "")
                             + (node.draining() ? ", draining" : "")
                             + (node.maintenanceEndMillis() == null
                                     ? ""

@@ -112,6 +112,10 @@ final class RegionHealthReport {
                                         + "  To give a copy up: custody group recover GROUP --region %1$s --lost %2$s --accept-data-loss%n"
                                         + "  To continue from it instead, name the group's other replicas in --lost.%n")
                                 .formatted(status.region(), nodeName, String.join(", ", groupNames))));
+        status.failingDiskNodes()
+                .forEach(nodeName -> text.append(
+                        "Node %2$s has a failing disk. To move its replicas: custody node drain %2$s --region %1$s%n"
+                                .formatted(status.region(), nodeName)));
         status.blockedDrains()
                 .forEach((nodeName, blockage) ->
                         text.append("The drain of node %s waits: %s.%n".formatted(nodeName, blockage)));

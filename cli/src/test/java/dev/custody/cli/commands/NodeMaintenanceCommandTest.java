@@ -32,7 +32,8 @@ class NodeMaintenanceCommandTest {
     @BeforeEach
     void startCluster(@TempDir Path directory) throws IOException {
         cluster = new FakeCluster(directory);
-        var node = new NodeList.NodeView("n4", null, NodeState.UP, true, true, false, null, null, false, "", "", 0, 0);
+        var node = new NodeList.NodeView(
+                "n4", null, NodeState.UP, true, true, false, false, null, null, false, "", "", 0, 0);
         cluster.north.setHandler(
                 "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node), List.of()));
     }

@@ -106,8 +106,8 @@ class RegionIdentityTest {
     @Test
     void reportsRegionRecoveryThatRestoresEarlierPairingAsDone() {
         setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.4.0", SOUTH_ID);
-        var controller =
-                new NodeList.NodeView("north-1", null, NodeState.UP, true, true, false, null, null, true, "", "", 0, 0);
+        var controller = new NodeList.NodeView(
+                "north-1", null, NodeState.UP, true, true, false, false, null, null, true, "", "", 0, 0);
         cluster.north.setHandler(
                 "/v1/nodes",
                 _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(controller), List.of()));
@@ -156,8 +156,8 @@ class RegionIdentityTest {
 
     @Test
     void drainsNoNodeWhoseNameSilentRegionMayShare() {
-        var node =
-                new NodeList.NodeView("node-4", null, NodeState.UP, true, true, false, null, null, false, "", "", 0, 0);
+        var node = new NodeList.NodeView(
+                "node-4", null, NodeState.UP, true, true, false, false, null, null, false, "", "", 0, 0);
         cluster.north.setHandler(
                 "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node), List.of()));
         cluster.south.crashNode();

@@ -42,7 +42,7 @@ final class CheckCommand {
                             split = ",",
                             defaultValue = "kill,pause,wipe,rollback,region_kill",
                             description =
-                                    "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}. Also: isolate, pair_cut, unlink, wrong_mtu, slow_disk.")
+                                    "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}. Also: isolate, pair_cut, unlink, wrong_mtu, slow_disk, failing_disk.")
                     List<FaultKind> faults,
             @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
                     int nodeCount,

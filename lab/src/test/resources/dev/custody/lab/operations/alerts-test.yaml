@@ -154,6 +154,21 @@ tests:
           - exp_labels: {severity: warning, region: north}
             exp_annotations: {summary: "7 groups in north are missing a replica"}
 
+  - name: a failing disk is named
+    interval: 1m
+    input_series:
+      - series: 'custody_disk_failing{region="north", node="north-1"}'
+        values: 0x10
+      - series: 'custody_disk_failing{region="north", node="north-2"}'
+        values: 0x5 1x5
+    alert_rule_test:
+      - {alertname: CustodyDiskFailing, eval_time: 5m, exp_alerts: []}
+      - alertname: CustodyDiskFailing
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north, node: north-2}
+            exp_annotations: {summary: "Node north-2 in north has a failing disk"}
+
   - name: groups without a primary
     interval: 1m
     input_series:

@@ -14,6 +14,7 @@ public record NodeList(
             boolean live,
             boolean storage,
             boolean draining,
+            boolean failingDisk,
             @Nullable Long maintenanceEndMillis,
             @Nullable NodeSpace space,
             boolean controller,

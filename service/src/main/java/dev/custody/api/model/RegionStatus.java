@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param spaceByNode of the storage nodes that are up
  * @param awaitedNodes the nodes for which an unavailable group waits: those that are down, do not answer or
  *     have lost their copies; empty without a quorum
+ * @param failingDiskNodes the nodes that are up, and whose syncs are far slower than their peers'
  * @param keptCopies by node, the groups whose copies there may hold acknowledged writes that the group lacks
  * @param blockedDrains by draining node, why its remaining replicas cannot move, and the next step
  * @param groupCountByState keyed by custody state; like {@code groupCountByProtection}, it omits unavailable groups
@@ -33,6 +34,7 @@ public record RegionStatus(
         int unavailableGroupCount,
         List<MissingReplica> missingReplicas,
         List<String> awaitedNodes,
+        List<String> failingDiskNodes,
         Map<String, List<String>> keptCopies,
         Map<String, String> blockedDrains,
         int splitGroupCount,

@@ -21,6 +21,7 @@ public final class ScanQueue {
         void startStep(Consumer<BooleanSupplier> onRead);
     }
 
+    private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(250);
     private static final DutyCycle RESYNC_DUTY_CYCLE = new DutyCycle(5, 1_000);
 
     /** The node's other shards may still be receiving, and their commits wait behind a scan's reads on the same disk. */
@@ -75,6 +76,10 @@ public final class ScanQueue {
     private void startNextStep() {
         isRunning = !steps.isEmpty();
         if (!isRunning) {
+            return;
+        }
+        if (store.isBackgroundPaused()) {
+            loop.schedule(PAUSE_POLL_INTERVAL, this::startNextStep);
             return;
         }
         long startMillis = loop.getMonotonicMillis();

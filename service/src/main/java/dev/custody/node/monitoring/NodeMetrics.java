@@ -47,6 +47,7 @@ final class NodeMetrics {
     private void registerNodeGauges(MonitoredNode node, BooleanSupplier readiness) {
         registerGauge("build.info", "The node's release", () -> 1, "version", ProductVersion.readVersion());
         registerGauge("ready", "1 if /v1/ready answers 200", () -> readiness.getAsBoolean() ? 1 : 0);
+        registerGauge("disk.failing", "1 if this node has a failing disk", () -> sample.hasLocalFailingDisk() ? 1 : 0);
         registerGauge(
                 "storage.capacity.bytes",
                 "The used and the free space of the data directory's file system",

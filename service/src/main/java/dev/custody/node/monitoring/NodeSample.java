@@ -99,6 +99,10 @@ record NodeSample(
                 .count();
     }
 
+    boolean hasLocalFailingDisk() {
+        return nodes.stream().anyMatch(node -> node.failingDisk() && node.name().equals(localNode.name()));
+    }
+
     long countGroupsMissingReplica() {
         return placements.stream()
                 .filter(Redundancy.fromNodes(localNode, nodes)::isMissingReplica)

@@ -136,6 +136,9 @@ public final class LogReclaimer {
 
     /** A round that size does not drive takes at least one checkpoint interval, and a small part of the disk's time. */
     private Pace choosePace() {
+        if (load.isBackgroundPaused()) {
+            return Pace.WAIT;
+        }
         if (round == null) {
             return Pace.FULL_STEP;
         }

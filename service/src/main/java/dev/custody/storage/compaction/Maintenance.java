@@ -206,6 +206,9 @@ public final class Maintenance {
     }
 
     private Pace choosePace(RewriteQueue queue) {
+        if (load.isBackgroundPaused()) {
+            return Pace.WAIT;
+        }
         long remainingBytes = unplannedGroups.isEmpty() ? queue.getRemainingBytes() : Long.MAX_VALUE;
         boolean isUrgent = load.allowsFullSpeed(remainingBytes)
                 || load.computeHeadroom() < LOW_HEADROOM

@@ -41,6 +41,11 @@ public record ShardLoad(
         return activity.hasBulkTransferAfter(context.loop().getMonotonicMillis() - BULK_TIMEOUT_MILLIS);
     }
 
+    /** Returns whether the node is measuring a disk that may be failing. */
+    public boolean isBackgroundPaused() {
+        return activity.isBackgroundPaused(context.loop().getMonotonicMillis());
+    }
+
     boolean isVolumeFull() {
         return space.getAvailableBytes(writeAheadLog.countUncheckpointedBytes()) == 0;
     }

@@ -109,6 +109,26 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
+    public long measureSyncMillis() {
+        return services.writeAheadLog().measureSyncMillis();
+    }
+
+    @Override
+    public void requestSyncSample() {
+        services.writeAheadLog().appendSyncMarker();
+    }
+
+    @Override
+    public void pauseBackgroundWork() {
+        load.activity().pauseBackgroundWork(context.loop().getMonotonicMillis());
+    }
+
+    @Override
+    public boolean isBackgroundPaused() {
+        return load.isBackgroundPaused();
+    }
+
+    @Override
     public double measureBacklog() {
         return Math.max(services.checkpointer().measureBacklog(), maintenance.measureBacklog());
     }
@@ -258,7 +278,7 @@ public final class DiskShardStore implements ShardStore {
         context.space().startPolling();
         maintenance.start(manifest.firstSegmentNumber());
         services.checkpointer().start();
-        new Scrubber(context, groups).schedulePass(scrubPosition);
+        new Scrubber(context, groups, load::isBackgroundPaused).schedulePass(scrubPosition);
         new BaseCounter(context, groups.values()).countNextBase();
     }
 }

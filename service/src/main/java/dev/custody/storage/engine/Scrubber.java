@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reads every layer of every group from the disk, so that damage is reported while another replica is intact. Its rate follows
@@ -33,6 +34,7 @@ final class Scrubber {
 
     private final StorageContext context;
     private final Map<UUID, DiskGroupStore> groups;
+    private final BooleanSupplier isPaused;
     private final Queue<UUID> remainingGroupIds = new ArrayDeque<>();
 
     /** Its cache has only the indexes that the current pass has read. */
@@ -50,9 +52,10 @@ final class Scrubber {
     private long dueBlockCount;
 
     /** {@code groups} is a live view of the shard's groups, in the order of their IDs. */
-    Scrubber(StorageContext context, Map<UUID, DiskGroupStore> groups) {
+    Scrubber(StorageContext context, Map<UUID, DiskGroupStore> groups, BooleanSupplier isPaused) {
         this.context = context;
         this.groups = groups;
+        this.isPaused = isPaused;
         readContext = context.withoutCaches();
     }
 
@@ -84,6 +87,8 @@ final class Scrubber {
         UUID groupId = remainingGroupIds.peek();
         if (groupId == null) {
             finishPass();
+        } else if (isPaused.getAsBoolean()) {
+            context.loop().schedule(Duration.ofMillis(STEP_MILLIS), this::startStep);
         } else if (++stepCount % STEPS_PER_SAVE == 0) {
             updateRate();
             var position = new ScrubPosition(0, groupId, address);

@@ -7,9 +7,12 @@ import dev.custody.storage.SpaceLedger;
  * ledger. Their loops share one monotonic clock. Thread-safe.
  */
 public final class WriteActivity {
+    private static final long PAUSE_MILLIS = 1_000;
+
     private final SpaceLedger spaceLedger = new SpaceLedger();
     private volatile long lastAppendMillis = Long.MIN_VALUE;
     private volatile long lastBulkTransferMillis = Long.MIN_VALUE;
+    private volatile long pauseEndMillis = Long.MIN_VALUE;
 
     public SpaceLedger getSpaceLedger() {
         return spaceLedger;
@@ -28,6 +31,14 @@ public final class WriteActivity {
 
     public boolean hasBulkTransferAfter(long millis) {
         return lastBulkTransferMillis > millis;
+    }
+
+    public void pauseBackgroundWork(long nowMillis) {
+        pauseEndMillis = nowMillis + PAUSE_MILLIS;
+    }
+
+    public boolean isBackgroundPaused(long nowMillis) {
+        return nowMillis < pauseEndMillis;
     }
 
     public boolean isIdleSince(long millis) {

@@ -47,6 +47,9 @@ public final class WriteAheadLog {
     private long checkpointedOffset;
     private long lastAppendMillis;
     private long lastLongIdleOffset;
+    private long batchStartMillis;
+    private long lastBatchMillis;
+    private boolean isBatchRunning;
     private boolean flushInProgress;
     private boolean needsSyncMarker;
 
@@ -138,6 +141,15 @@ public final class WriteAheadLog {
             queueRecord(LogRecord.createMarker(LogRecord.Type.SYNC_MARKER));
             needsSyncMarker = false;
         }
+    }
+
+    public void appendSyncMarker() {
+        append(LogRecord.createMarker(LogRecord.Type.SYNC_MARKER));
+    }
+
+    /** See {@link dev.custody.storage.ShardStore#measureSyncMillis}. */
+    public long measureSyncMillis() {
+        return Math.max(lastBatchMillis, isBatchRunning ? context.loop().getMonotonicMillis() - batchStartMillis : 0);
     }
 
     /** Waits for the records appended so far, and for no bulk write. */
@@ -232,6 +244,8 @@ public final class WriteAheadLog {
     private void writePendingRecords() {
         List<SegmentWriter.PlacedRecord> batch = pendingRecords;
         long batchEndOffset = endOffset;
+        batchStartMillis = context.loop().getMonotonicMillis();
+        isBatchRunning = true;
         pendingRecords = new ArrayList<>();
         context.loop()
                 .runInBackground(
@@ -240,6 +254,8 @@ public final class WriteAheadLog {
                             return batchEndOffset;
                         },
                         offset -> {
+                            lastBatchMillis = context.loop().getMonotonicMillis() - batchStartMillis;
+                            isBatchRunning = false;
                             durableOffset = offset;
                             flush();
                         });

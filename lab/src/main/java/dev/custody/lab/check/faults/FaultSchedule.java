@@ -125,7 +125,7 @@ public final class FaultSchedule {
                 switch (kind) {
                     case PAUSE, ISOLATE -> random.nextInt(8000, 12_000);
                     case PAIR_CUT, UNLINK, SLOW_DISK -> random.nextInt(25_000, 35_000);
-                    case WRONG_MTU -> random.nextInt(60_000, 70_000);
+                    case WRONG_MTU, FAILING_DISK -> random.nextInt(60_000, 70_000);
                     case KILL, WIPE, ROLLBACK, REGION_KILL, LINK_CUT -> random.nextInt(0, 12_000);
                 });
     }

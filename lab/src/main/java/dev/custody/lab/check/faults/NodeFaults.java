@@ -47,7 +47,7 @@ final class NodeFaults {
             partition.dropTraffic(duration);
             return;
         }
-        if (kind == FaultKind.SLOW_DISK) {
+        if (kind == FaultKind.SLOW_DISK || kind == FaultKind.FAILING_DISK) {
             ParallelTasks.runForEach(nodes, nodes.size(), node -> delaySyncs(node, duration));
             return;
         }

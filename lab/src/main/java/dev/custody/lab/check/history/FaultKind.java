@@ -20,6 +20,8 @@ public enum FaultKind {
     WRONG_MTU,
     /** Each sync of one node is delayed. */
     SLOW_DISK,
+    /** Like {@link #SLOW_DISK}, for long enough that the node leaves the in-sync sets. */
+    FAILING_DISK,
     /** SIGKILL of all the nodes of a region. */
     REGION_KILL,
     LINK_CUT;
@@ -29,6 +31,6 @@ public enum FaultKind {
     }
 
     public boolean keepsProcessRunning() {
-        return this == PAUSE || this == SLOW_DISK || isPartition();
+        return this == PAUSE || this == SLOW_DISK || this == FAILING_DISK || isPartition();
     }
 }
