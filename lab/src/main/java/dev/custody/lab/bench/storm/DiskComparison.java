@@ -32,15 +32,13 @@ final class DiskComparison {
 
     private final NbdClient disk;
     private final int diskIndex;
-    private final DataKind data;
     private final Map<Long, DiskWrite> lastWritesByAddress = new HashMap<>();
     private final byte[] expectedBlock = new byte[BLOCK_BYTES];
 
     /** {@code expectedWrites} may include writes to the group's other disks. */
-    DiskComparison(NbdClient disk, int diskIndex, DataKind data, List<DiskWrite> expectedWrites) {
+    DiskComparison(NbdClient disk, int diskIndex, List<DiskWrite> expectedWrites) {
         this.disk = disk;
         this.diskIndex = diskIndex;
-        this.data = data;
         for (DiskWrite write : expectedWrites) {
             if (write.diskIndex() == diskIndex) {
                 write.streamAddresses().forEach(address -> lastWritesByAddress.put(address, write));
@@ -104,7 +102,7 @@ final class DiskComparison {
         if (write == null) {
             return ZERO_BLOCK;
         }
-        data.generateBlock(write.contentSeed(), address, ByteBuffer.wrap(expectedBlock));
+        write.content().generateBlock(address, ByteBuffer.wrap(expectedBlock));
         return expectedBlock;
     }
 

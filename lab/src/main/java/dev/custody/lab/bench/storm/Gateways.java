@@ -48,7 +48,7 @@ final class Gateways {
     }
 
     GroupDisks openDisks(StormGroup group, String region) {
-        return new GroupDisks(this, region, selectGateway(group, region), group.getName());
+        return new GroupDisks(this, region, selectGateway(group, region), group.name());
     }
 
     GroupDisks openBackupDisks(StormGroup group, String region, String backupId) {
@@ -62,6 +62,6 @@ final class Gateways {
     }
 
     private int selectGateway(StormGroup group, String region) {
-        return gatewayIndexes.getOrDefault(new RegionalGroup(region, group.getName()), group.index());
+        return gatewayIndexes.getOrDefault(new RegionalGroup(region, group.name()), group.index());
     }
 }

@@ -48,7 +48,7 @@ final class GroupDisks implements Closeable {
     }
 
     /** Returns when all are acknowledged. NBD does not order concurrent writes, so overlapping ones wait. */
-    void applyWrites(List<DiskWrite> writes, DataKind data) throws IOException {
+    void applyWrites(List<DiskWrite> writes) throws IOException {
         Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
         for (DiskWrite write : writes) {
             while (pendingWrites.size() == QUEUE_DEPTH
@@ -56,7 +56,7 @@ final class GroupDisks implements Closeable {
                 awaitWrite(pendingWrites.remove());
             }
             pendingWrites.add(new PendingWrite(
-                    write, connectDisk(write.diskIndex()).writeAsync(write.offset(), write.generateData(data))));
+                    write, connectDisk(write.diskIndex()).writeAsync(write.offset(), write.generateData())));
         }
         for (PendingWrite pending : pendingWrites) {
             awaitWrite(pending);

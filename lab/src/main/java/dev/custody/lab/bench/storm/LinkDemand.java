@@ -76,7 +76,7 @@ final class LinkDemand {
         List<LinkLimit.Transfer> transfers = listTransfers(groups, resync.commandNanos());
         for (int index = 0; index < groups.size(); index++) {
             payloadBytesByGroup.put(
-                    groups.get(index).getName(), transfers.get(index).payloadBytes());
+                    groups.get(index).name(), transfers.get(index).payloadBytes());
         }
         if (!survivorRegion.equals(LocalCluster.NORTH)) {
             return new LinkLimit.Direction(transfers, 0, 0);

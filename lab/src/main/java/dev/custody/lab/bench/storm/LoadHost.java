@@ -137,7 +137,7 @@ final class LoadHost implements Closeable {
             comparisons.add(() -> verifier.verifySurvivor(workload));
             comparisons.add(() -> verifier.verifyStandby(workload));
             if (workload.group().split()) {
-                String groupName = workload.group().getName();
+                String groupName = workload.group().name();
                 comparisons.add(() -> verifier.verifyBackup(
                         workload,
                         backupIdsByGroup.getOrDefault(groupName, List.of()),
@@ -175,7 +175,7 @@ final class LoadHost implements Closeable {
         for (GroupWorkload workload : selectedWorkloads) {
             StormGroup group = workload.group();
             GroupDisks disks = gateways.openDisks(group, getRegion.apply(group));
-            writers.put(group.index(), new ServerWriter(disks, getSchedule.apply(workload), parameters.data(), side));
+            writers.put(group.index(), new ServerWriter(disks, getSchedule.apply(workload), side));
         }
         return new ServerLoad(writers);
     }
@@ -186,7 +186,7 @@ final class LoadHost implements Closeable {
         ParallelTasks.runForEach(
                 sortLargestFirst(splitWorkloads, getWrites), StormCluster.CONCURRENT_GROUP_COUNT, workload -> {
                     try (GroupDisks disks = gateways.openDisks(workload.group(), getRegion.apply(workload.group()))) {
-                        disks.applyWrites(getWrites.apply(workload), parameters.data());
+                        disks.applyWrites(getWrites.apply(workload));
                     }
                 });
     }

@@ -1,5 +1,10 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.lab.bench.storm.workload.StormGroup;
+import dev.custody.lab.bench.NetworkLimit;
+import java.util.List;
+import dev.custody.cli.UnitConverters.Rate;
+import dev.custody.cli.UnitConverters.Size;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.Deadline;
 import dev.custody.lab.bench.BenchmarkCluster;
@@ -48,13 +53,21 @@ final class LocalStorm {
                 description = "The side of that node: survivor or loser.")
         private Side killSide;
 
+        @Option(names = "--warm-up-bytes", paramLabel = "SIZE", converter = Size.class, description = "First run an untimed storm of this size on other groups. Default: the nodes are cold.")
+        private @Nullable Long warmUpBytes;
+
+        @Option(names = "--slow-node-rate", paramLabel = "RATE", converter = Rate.class, description = "From the heal on, one node of the losing region receives at most this rate.")
+        private @Nullable Long slowNodeBitsPerSecond;
+
         boolean isAnyGiven() {
-            return installation.isGiven() || tls || coldCache || killDelay != null;
+            return installation.isGiven() || tls || coldCache || killDelay != null || warmUpBytes != null || slowNodeBitsPerSecond != null;
         }
     }
 
     private final WorkloadGenerator generator;
     private final StormParameters parameters;
+    private final @Nullable WorkloadGenerator warmUpGenerator;
+    private final NetworkLimit slowNodeLimit;
     private final Options options;
     private final Duration timeout;
     private final Output output;
@@ -62,6 +75,8 @@ final class LocalStorm {
     LocalStorm(WorkloadGenerator generator, Options options, Duration timeout, Output output) {
         this.generator = generator;
         this.parameters = generator.getParameters();
+        this.warmUpGenerator = options.warmUpBytes == null ? null : new WorkloadGenerator(parameters.describeWarmUp(options.warmUpBytes));
+        this.slowNodeLimit = new NetworkLimit("--slow-node-rate", options.slowNodeBitsPerSecond);
         this.options = options;
         this.timeout = timeout;
         this.output = output;
@@ -87,9 +102,26 @@ final class LocalStorm {
         return StormReport.evaluateStorm(generator, recordStorm(cluster, timer), timer.getPhaseSeconds());
     }
 
+    /** Leaves the groups of {@code generator} protected and idle, with their backups in both regions. */
+    private static void runWarmUp(StormCluster cluster, LinkControl link, WorkloadGenerator generator) throws IOException {
+        var timer = new PhaseTimer(_ -> {});
+        try (var host = new LoadHost(cluster, generator, Partition.ALL, timer)) {
+            cluster.createGroups(generator.getParameters(), timer);
+            host.loadMirroredData();
+            link.cutLink();
+            host.splitGroups();
+        }
+        link.healLink();
+        TimedResync.runResync(cluster, generator.getParameters(), StormClock.readNanos(), TimedResync.Listener.NONE, timer);
+    }
+
     private StormRecord recordStorm(LocalCluster localCluster, PhaseTimer timer) throws IOException {
         var cluster = new StormCluster(localCluster.createClient(), timeout, output::printWarning);
         LinkControl link = localCluster.connectLink();
+        if (warmUpGenerator != null) {
+            runWarmUp(cluster, link, warmUpGenerator);
+            timer.finishPhase("warm_up");
+        }
         try (var host = new LoadHost(cluster, generator, Partition.ALL, timer);
                 var meter = new MachineMeter(
                         localCluster,
@@ -109,10 +141,15 @@ final class LocalStorm {
                 PageCache.evictFiles(localCluster.getLayout().getDataRootDirectory());
             }
             timer.finishPhase("remaining_cut");
+            TimedResync resync;
+            try (slowNodeLimit) {
+            String loserRegion = StormGroup.listSplitGroups(parameters).getFirst().getLoserRegion();
+            slowNodeLimit.limitInput(localCluster, List.of(localCluster.listNodes(loserRegion).getLast()));
             long healNanos = StormClock.readNanos();
             link.healLink();
             host.startLoserServers();
-            TimedResync resync = TimedResync.runResync(cluster, parameters, healNanos, meter, timer);
+            resync = TimedResync.runResync(cluster, parameters, healNanos, meter, timer);
+            }
             ServerLogs logs = host.stopServers();
             return new StormRecord(referenceLatencySeconds, resync, logs, host.verifyGroups(logs), meter.getReadings());
         }

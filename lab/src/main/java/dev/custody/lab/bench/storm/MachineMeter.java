@@ -32,6 +32,7 @@ final class MachineMeter implements TimedResync.Listener, Closeable {
             long northToSouthBytes,
             long southToNorthBytes,
             Map<String, NodeUsage> usageByRegion,
+Map<String, ThreadMeter.PoolUsage> usageByThreadPool,
             @Nullable NodeKill nodeKill) {}
 
     private final LocalCluster localCluster;
@@ -43,6 +44,7 @@ final class MachineMeter implements TimedResync.Listener, Closeable {
     private Future<?> killTask = CompletableFuture.completedFuture(null);
     private volatile @Nullable NodeKill nodeKill;
     private @Nullable LinkStatus initialLink;
+    private @Nullable ThreadMeter threadMeter;
     private @Nullable Readings readings;
 
     /** With a null {@code killDelay}, it kills no node. */
@@ -58,6 +60,7 @@ final class MachineMeter implements TimedResync.Listener, Closeable {
     public void startMeasurement() throws IOException {
         readUsage(initialUsageByNode);
         initialLink = link.getStatus();
+threadMeter = new ThreadMeter(localCluster.readState().nodes());
     }
 
     @Override
@@ -85,7 +88,7 @@ final class MachineMeter implements TimedResync.Listener, Closeable {
                 - Objects.requireNonNull(initialLink).northToSouthBytes();
         long southToNorthBytes = finalLink.southToNorthBytes() - initialLink.southToNorthBytes();
         readings = new Readings(
-                northToSouthBytes + southToNorthBytes, northToSouthBytes, southToNorthBytes, usageByRegion, nodeKill);
+                northToSouthBytes + southToNorthBytes, northToSouthBytes, southToNorthBytes, usageByRegion, Objects.requireNonNull(threadMeter).measurePools(localCluster.readState().nodes()), nodeKill);
     }
 
     Readings getReadings() {

@@ -49,7 +49,7 @@ final class ProtectionSampler implements Closeable {
         this.cluster = cluster;
         this.groups = groups;
         this.startNanos = startNanos;
-        groups.forEach(group -> unprotectedNanosByGroup.put(group.getName(), startNanos));
+        groups.forEach(group -> unprotectedNanosByGroup.put(group.name(), startNanos));
         sampling = ParallelTasks.startTask(() -> ParallelTasks.runForEach(
                 groups.stream()
                         .collect(Collectors.groupingBy(StormGroup::survivorRegion))
@@ -75,7 +75,7 @@ final class ProtectionSampler implements Closeable {
         return groups.stream()
                 .collect(Collectors.toMap(
                         StormGroup::index,
-                        group -> Objects.requireNonNull(samplesByGroup.get(group.getName()), group::getName)));
+                        group -> Objects.requireNonNull(samplesByGroup.get(group.name()), group::name)));
     }
 
     @Override
@@ -94,7 +94,7 @@ final class ProtectionSampler implements Closeable {
             boolean fullQuery = queryNanos - fullQueryNanos >= FULL_QUERY_INTERVAL_NANOS;
             fullQueryNanos = fullQuery ? queryNanos : fullQueryNanos;
             List<StormGroup> queriedGroups = regionGroups.stream()
-                    .filter(group -> fullQuery || unprotectedNanosByGroup.containsKey(group.getName()))
+                    .filter(group -> fullQuery || unprotectedNanosByGroup.containsKey(group.name()))
                     .toList();
             List<GroupView> views = cluster.queryGroups(region, queriedGroups);
             long answerNanos = StormClock.readNanos();

@@ -22,7 +22,7 @@ record RecoveryAudit(
         List<String> violations = new ArrayList<>();
         long maxAgeNanos = 0;
         for (int groupIndex = 0; groupIndex < parameters.countWrittenGroups(); groupIndex++) {
-            String groupName = StormParameters.formatGroupName(groupIndex);
+            String groupName = parameters.formatGroupName(groupIndex);
             long ageNanos = computeLostAgeNanos(record, groupIndex);
             maxAgeNanos = Math.max(maxAgeNanos, ageNanos);
             if (ageNanos > StormParameters.RPO.toNanos()) {

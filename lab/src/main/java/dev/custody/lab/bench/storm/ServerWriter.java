@@ -26,7 +26,6 @@ final class ServerWriter implements Closeable {
     private static final Duration MAX_OUTAGE = Duration.ofMinutes(2);
 
     private final GroupDisks disks;
-    private final DataKind data;
     private final Side side;
     private final Iterator<WriteSchedule.Entry> entries;
     private final LongStream.Builder sendNanos = LongStream.builder();
@@ -35,9 +34,8 @@ final class ServerWriter implements Closeable {
     private @Nullable Long fencedNanos;
 
     /** Only on the losing side is a refused write expected. */
-    ServerWriter(GroupDisks disks, WriteSchedule schedule, DataKind data, Side side) {
+    ServerWriter(GroupDisks disks, WriteSchedule schedule, Side side) {
         this.disks = disks;
-        this.data = data;
         this.side = side;
         this.entries = schedule.streamEntries().iterator();
         advanceSchedule();
@@ -74,7 +72,7 @@ final class ServerWriter implements Closeable {
     }
 
     private void sendWrite(DiskWrite write) throws IOException {
-        byte[] content = write.generateData(data);
+        byte[] content = write.generateData();
         long startNanos = StormClock.readNanos();
         try {
             writeThroughAnyGateway(write, content);

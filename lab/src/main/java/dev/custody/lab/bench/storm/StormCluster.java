@@ -198,7 +198,7 @@ final class StormCluster {
                                 StormParameters.formatDiskName(diskIndex), Long.toString(parameters.diskBytes())))))
                 .toList();
         return new GroupFile.Group(
-                StormParameters.formatGroupName(groupIndex),
+                parameters.formatGroupName(groupIndex),
                 LocalCluster.NORTH,
                 null,
                 StormParameters.RPO.toSeconds() + "s",
@@ -220,6 +220,6 @@ final class StormCluster {
 
     private static GroupSelection selectGroups(Collection<StormGroup> groups) {
         return GroupSelection.selectNames(
-                groups.stream().map(StormGroup::getName).toList());
+                groups.stream().map(StormGroup::name).toList());
     }
 }

@@ -50,7 +50,7 @@ public final class StormCommand implements Callable<Integer> {
         }
         if (directory == null || localOptions.isAnyGiven()) {
             throw new IllegalArgumentException(
-                    "--config needs --dir, and excludes --installation, --tls, --cold-cache and --kill-after");
+                    "--config needs --dir, and excludes --installation, --tls, --cold-cache, --kill-after, --warm-up-bytes and --slow-node-rate");
         }
         return new DeploymentStorm(generator, deploymentOptions, directory, timeout, output).runPhase();
     }

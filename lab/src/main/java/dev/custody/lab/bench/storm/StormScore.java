@@ -19,10 +19,11 @@ import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The figures of a verified run; docs/internals/storm-benchmark.md defines each. Times count from the resync command. A component is
+ * The figures of a verified run; docs/internals/storm-benchmark.md defines each. Most times count from the resync command. A component is
  * null if the run did not measure it.
  */
 record StormScore(
+        double allProtectedSeconds,
         double decisionDelaySeconds,
         double standDownSeconds,
         @Nullable Fencing fencing,
@@ -73,6 +74,7 @@ record StormScore(
                 .streamLatencySeconds(resync.commandNanos(), resync.endNanos())
                 .toArray());
         return new StormScore(
+toSeconds(resync.endNanos() - resync.healNanos()),
                 toSeconds(resync.commandNanos() - resync.healNanos()),
                 toSeconds(resync.stoodDownNanos() - resync.commandNanos()),
                 parameters.loserWriteIntervalMillis() == 0 ? null : measureFencing(record),

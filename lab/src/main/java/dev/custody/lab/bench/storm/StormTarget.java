@@ -31,6 +31,7 @@ record StormTarget(String name, double measured, double limit, boolean met) {
         if (score.machine() != null
                 && score.machine().nodeKill() == null
                 && score.writeLatencySeconds() == null
+                && (parameters.data() == DataKind.RANDOM || parameters.data() == DataKind.DATABASE)
                 && parameters.survivor() != Survivor.BOTH) {
             long sentBytes = parameters.survivor() == Survivor.NORTH
                     ? score.machine().northToSouthBytes()

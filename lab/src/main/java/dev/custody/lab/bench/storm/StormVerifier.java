@@ -47,7 +47,7 @@ final class StormVerifier {
         boolean hasCopy = parameters.awaitsCopies() || !copyIds.isEmpty();
         if (backupIds.size() != 1 || (hasCopy && !copyIds.equals(backupIds))) {
             mismatches.add("backup %s: found backupIds=%s and copyIds=%s, expected one ID"
-                    .formatted(workload.group().getName(), backupIds, copyIds));
+                    .formatted(workload.group().name(), backupIds, copyIds));
             return;
         }
         compareBackup("backup", workload, workload.group().getLoserRegion(), backupIds.getFirst());
@@ -91,7 +91,7 @@ final class StormVerifier {
     }
 
     private boolean isWritePresent(GroupDisks disks, DiskWrite write) throws IOException {
-        byte[] expected = write.generateData(parameters.data());
+        byte[] expected = write.generateData();
         return Arrays.equals(expected, disks.connectDisk(write.diskIndex()).read(write.offset(), expected.length));
     }
 
@@ -104,7 +104,7 @@ final class StormVerifier {
             NbdClient disk = disks.connectDisk(diskIndex);
             String mismatch = disk.getSizeBytes() != parameters.diskBytes()
                     ? "sizeBytes=%d, expected %d".formatted(disk.getSizeBytes(), parameters.diskBytes())
-                    : new DiskComparison(disk, diskIndex, parameters.data(), expectedWrites).findMismatch(absentWrites);
+                    : new DiskComparison(disk, diskIndex, expectedWrites).findMismatch(absentWrites);
             if (mismatch != null) {
                 mismatches.add("%s %s: %s".formatted(copyName, disks.formatExportName(diskIndex), mismatch));
             }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stoodDownNanos when the answer arrived that every losing side is sealed
  * @param copiedNanos when the answer arrived that both regions hold every backup; null if that was not awaited
- * @param samplesByGroupIndex of every written group
+ * @param samplesByGroupIndex of every group
  * @param placements of the split groups, just before the command
  */
 record TimedResync(
@@ -52,7 +52,7 @@ record TimedResync(
             throws IOException {
         List<StormGroup> splitGroups = StormGroup.listSplitGroups(parameters);
         listener.startMeasurement();
-        try (var unsplitSampler = new ProtectionSampler(cluster, StormGroup.listUnsplitGroups(parameters), healNanos)) {
+        try (var unsplitSampler = new ProtectionSampler(cluster, StormGroup.listAllUnsplitGroups(parameters), healNanos)) {
             cluster.awaitSplits(splitGroups);
             List<TransferPlacement> placements = TransferPlacement.queryPlacements(cluster, splitGroups);
             timer.finishPhase("detect_split");
@@ -91,7 +91,7 @@ record TimedResync(
     }
 
     ProtectionSampler.Sample getSample(StormGroup group) {
-        return Objects.requireNonNull(samplesByGroupIndex.get(group.index()), group::getName);
+        return Objects.requireNonNull(samplesByGroupIndex.get(group.index()), group::name);
     }
 
     private static void awaitProtection(

@@ -1,5 +1,6 @@
 package dev.custody.lab.bench.write;
 
+import dev.custody.lab.bench.NetworkLimit;
 import static dev.custody.lab.bench.write.BenchGroups.Target.listFioUrls;
 import static dev.custody.lab.bench.write.WriteParameters.MIB;
 import static dev.custody.lab.local.LocalCluster.NORTH;
@@ -45,8 +46,16 @@ final class WriteBenchmark {
         fio = new Fio(Files.createDirectories(cluster.getLayout().getLogDirectory()), timeout);
     }
 
-    WriteReport runBenchmark() throws IOException {
+    WriteReport runBenchmark(NetworkLimit networkLimit) throws IOException {
         prepareDisks();
+        try (networkLimit) {
+            networkLimit.limitInput(cluster, cluster.listNodes(NORTH));
+            runConditions();
+        }
+        return new WriteReport(parameters, results);
+    }
+
+    private void runConditions() throws IOException {
         for (Condition condition : parameters.conditions()) {
             enterCondition(condition);
             for (int repeatIndex = 0; repeatIndex < parameters.repeatCount(); repeatIndex++) {
@@ -55,7 +64,6 @@ final class WriteBenchmark {
                 }
             }
         }
-        return new WriteReport(parameters, results);
     }
 
     private void prepareDisks() throws IOException {

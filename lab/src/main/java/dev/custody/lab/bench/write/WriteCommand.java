@@ -1,5 +1,8 @@
 package dev.custody.lab.bench.write;
 
+import dev.custody.lab.bench.Installation;
+import dev.custody.lab.bench.NetworkLimit;
+import dev.custody.cli.UnitConverters.Rate;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.UnitConverters.Size;
@@ -70,6 +73,12 @@ public final class WriteCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
     private int nodeCount;
 
+    @Option(names = "--network-rate", paramLabel = "RATE", converter = Rate.class, description = "After the warm-up, the traffic between the active region's nodes shares this rate.")
+    private @Nullable Long networkBitsPerSecond;
+
+    @Mixin
+    private Installation installation;
+
     @Mixin
     private BenchmarkCluster benchmarkCluster;
 
@@ -84,12 +93,13 @@ public final class WriteCommand implements Callable<Integer> {
         }
         List<BlockRequest> trace = traceFile == null ? List.of() : BlockRequest.readTrace(traceFile);
         Fio.checkInstalled();
-        WriteReport report = benchmarkCluster.runScenario(
+        var networkLimit = new NetworkLimit("--network-rate", networkBitsPerSecond);
+        WriteReport report = benchmarkCluster.runScenario(installation,
                 new ClusterOptions(nodeCount, LinkSettings.DEFAULT, Map.of()),
                 output,
                 cluster -> new WriteBenchmark(
                                 cluster, parameters, trace, benchmarkCluster.getTimeout(), output::printProgress)
-                        .runBenchmark());
+                        .runBenchmark(networkLimit), _ -> true);
         output.printResult(report, report::formatText);
         return ExitCode.DONE;
     }

@@ -5,11 +5,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** Runs external programs. */
-final class Commands {
+public final class Commands {
     private Commands() {}
 
     /** Returns the program's output, and throws unless it exits with 0. */
-    static String runCommand(String... command) throws IOException {
+    public static String runCommand(String... command) throws IOException {
         Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         int exitCode = process.onExit().join().exitValue();

@@ -85,6 +85,20 @@ class StormIT {
         assertThat(score.required("north_to_south_bytes").asLong()).isBetween(32L << 20, 40L << 20);
     }
 
+    @Test
+    void verifiesAFleetMixOnWarmNodesBesideIdleGroups() throws IOException {
+        JsonNode report = CommandOutput.runCustody("bench", "storm", "--groups=20", "--split=10", "--data=fleet", "--skew=0", "--mirrored-bytes=0B", "--survivor-bytes=32MiB", "--loser-bytes=4MiB", "--warm-up-bytes=4MiB", "--cut-duration=1s", "--link-rate=40mbit", "--timeout=5m", "--json")
+                .assertSuccess()
+                .parseJson();
+
+        assertThat(report.required("verified_disk_count").asInt()).isEqualTo(2 * 3 * 10);
+        assertThat(report.requiredAt("/phase_seconds/warm_up").asDouble()).isPositive();
+        JsonNode score = report.required("score");
+        assertThat(score.required("south_to_north_bytes").asLong()).isLessThan(32L << 20);
+        assertThat(score.required("all_protected_seconds").asDouble())
+                .isGreaterThan(score.requiredAt("/protection_seconds/max").asDouble());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void killsANodeThatHasDataToTransfer(boolean splitMirroring) throws IOException {
@@ -120,6 +134,7 @@ class StormIT {
         --disk-size=1MiB    | raise --disk-size
         --disks=99          | --disks=99 must be between 100 and 409600
         --written-disks=3   | --written-disks=3 must be between 1 and 2
+        --warm-up-bytes=0B  | --warm-up-bytes=0 must be between 4096
         --nodes=2           | nodes=2 must be between 3 and 20
         --link-rate=0bit    | must be at least 100kbit
         """)

@@ -1,5 +1,6 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.lab.bench.storm.workload.BlockContent;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,8 +45,8 @@ class StormVerifierIT {
         gateways = cluster.listServerGateways();
         DiskWrite lastWrite = group.survivorWrites().getLast();
         long offset = lastWrite.offset();
-        byte[] flippedByte = {(byte) (lastWrite.generateData(parameters.data())[100] ^ 1)};
-        byte[] olderContent = new DiskWrite(lastWrite.diskIndex(), offset, 1, 0).generateData(parameters.data());
+        byte[] flippedByte = {(byte) (lastWrite.generateData()[100] ^ 1)};
+        byte[] olderContent = new DiskWrite(lastWrite.diskIndex(), offset, 1, new BlockContent.RandomBytes(0)).generateData();
 
         assertThat(findMismatches(_ -> {})).isEmpty();
         assertMismatchAt(offset, disk -> disk.write(offset + 100, flippedByte));
@@ -64,8 +65,8 @@ class StormVerifierIT {
     /** Writes the survivor's data afresh, damages the disk of its last write, and verifies it. */
     private List<String> findMismatches(Damage damage) throws IOException {
         try (GroupDisks disks = gateways.openDisks(group.group(), NORTH)) {
-            disks.applyWrites(group.mirroredWrites(), parameters.data());
-            disks.applyWrites(group.survivorWrites(), parameters.data());
+            disks.applyWrites(group.mirroredWrites());
+            disks.applyWrites(group.survivorWrites());
             damage.applyTo(disks.connectDisk(group.survivorWrites().getLast().diskIndex()));
         }
         var verifier = new StormVerifier(gateways, parameters, new ServerLogs(Map.of(), Map.of(), 0));

@@ -1,50 +1,43 @@
 package dev.custody.lab.bench.storm.workload;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Generates a block from a seed and its address, so that the model needs to store no data. */
+/** The values of {@code --data}. */
 public enum DataKind {
     RANDOM,
-    /** A page of 64-byte order rows, which compresses 2.1:1 with zstd level 1 and 1.7:1 with deflate. */
-    DATABASE;
+    DATABASE,
+    POSTGRES,
+    REPLICATED,
+    SQLITE,
+    PATCHES,
+    FLEET;
 
-    private static final int ROW_BYTES = 64;
-    private static final List<byte[]> ORDER_STATES = Stream.of("accepted", "invoiced", "shipping", "returned")
-            .map(text -> text.getBytes(US_ASCII))
-            .toList();
+    private static final List<DataKind> FLEET_KINDS = List.of(POSTGRES, REPLICATED, SQLITE, PATCHES, RANDOM);
 
-    /** Appends one block to {@code target}. */
-    public void generateBlock(long contentSeed, long address, ByteBuffer target) {
-        // The address is mixed first: seeds that differ by a small number would otherwise share blocks.
-        SplittableRandom random = new SplittableRandom(contentSeed ^ new SplittableRandom(address).nextLong());
-        if (this == RANDOM) {
-            for (int wordIndex = 0; wordIndex < BLOCK_BYTES / Long.BYTES; wordIndex++) {
-                target.putLong(random.nextLong());
-            }
-            return;
+    /** Returns the kind of one group, which is never {@link #FLEET}. */
+    DataKind selectGroupKind(int groupIndex) {
+        return this == FLEET ? FLEET_KINDS.get(groupIndex % FLEET_KINDS.size()) : this;
+    }
+
+    /** Returns null if the divergent writes are unrelated to the data that they replace. */
+    @Nullable
+    ChangeProfile findProfile() {
+        return switch (this) {
+            case POSTGRES -> ChangeProfile.POSTGRES;
+            case REPLICATED -> ChangeProfile.REPLICATED;
+            case SQLITE -> ChangeProfile.SQLITE;
+            case PATCHES -> ChangeProfile.PATCHES;
+            case RANDOM, DATABASE, FLEET -> null;
+        };
+    }
+
+    /** Returns content that shares no block with that of another {@code seed}. */
+    BlockContent createContent(long seed) {
+        ChangeProfile profile = findProfile();
+        if (profile != null) {
+            return new BlockContent.TextRows(seed, 0, profile.hexWordCount());
         }
-        long firstOrderId = random.nextLong(1L << 40);
-        long timeMillis = random.nextLong(1L << 41);
-        for (int rowIndex = 0; rowIndex < BLOCK_BYTES / ROW_BYTES; rowIndex++) {
-            timeMillis += random.nextInt(200);
-            int customerId = random.nextInt(1_000_000);
-            int productId = random.nextInt(5_000);
-            long amountCents = random.nextInt(50_000);
-            target.putLong(firstOrderId + rowIndex)
-                    .putLong(timeMillis)
-                    .putLong(customerId)
-                    .putLong(productId)
-                    .putLong(amountCents)
-                    .put(ORDER_STATES.get(random.nextInt(ORDER_STATES.size())))
-                    // A UUID.
-                    .putLong(random.nextLong())
-                    .putLong(random.nextLong());
-        }
+        return this == DATABASE ? new BlockContent.OrderRows(seed) : new BlockContent.RandomBytes(seed);
     }
 }

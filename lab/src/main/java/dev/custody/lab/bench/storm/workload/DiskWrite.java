@@ -8,8 +8,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.stream.LongStream;
 
-/** One block-aligned write to a group. {@code contentSeed} is unique, so no two writes put the same data in a block. */
-public record DiskWrite(int diskIndex, long offset, int blockCount, long contentSeed) {
+/** One block-aligned write to a group. No two writes put the same data at one address. */
+public record DiskWrite(int diskIndex, long offset, int blockCount, BlockContent content) {
     public static long countDistinctBlocks(Collection<DiskWrite> writes) {
         long blockCount = 0;
         long endAddress = 0;
@@ -38,9 +38,9 @@ public record DiskWrite(int diskIndex, long offset, int blockCount, long content
         return getStartAddress() < other.getEndAddress() && other.getStartAddress() < getEndAddress();
     }
 
-    public byte[] generateData(DataKind kind) {
+    public byte[] generateData() {
         ByteBuffer data = ByteBuffer.allocate(blockCount * BLOCK_BYTES);
-        streamAddresses().forEach(address -> kind.generateBlock(contentSeed, address, data));
+        streamAddresses().forEach(address -> content.generateBlock(address, data));
         return data.array();
     }
 }

@@ -9,10 +9,11 @@ import java.util.stream.IntStream;
  *
  * @param survivorRegion the region that is active at the end
  */
-public record StormGroup(int index, int diskCount, boolean split, String survivorRegion) {
+public record StormGroup(int index, String name, int diskCount, boolean split, String survivorRegion) {
     static StormGroup describeGroup(StormParameters parameters, int groupIndex) {
         return new StormGroup(
                 groupIndex,
+parameters.formatGroupName(groupIndex),
                 parameters.countDisks(groupIndex),
                 parameters.isSplit(groupIndex),
                 parameters.getSurvivorRegion(groupIndex));
@@ -27,8 +28,9 @@ public record StormGroup(int index, int diskCount, boolean split, String survivo
         return listGroups(parameters, parameters.splitCount(), parameters.countWrittenGroups());
     }
 
-    public String getName() {
-        return StormParameters.formatGroupName(index);
+    /** Lists the groups that never split, written or not. */
+    public static List<StormGroup> listAllUnsplitGroups(StormParameters parameters) {
+        return listGroups(parameters, parameters.splitCount(), parameters.groupCount());
     }
 
     /** Returns the region that is standby at the end. */

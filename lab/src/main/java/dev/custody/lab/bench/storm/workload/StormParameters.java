@@ -37,7 +37,8 @@ public record StormParameters(
         long referenceDurationMillis,
         LinkSettings link,
         int nodeCount,
-        long seed) {
+        long seed,
+        String groupNamePrefix) {
     public static final Duration RPO = Duration.ofSeconds(60);
     private static final int MAX_SKEW = 10;
 
@@ -97,8 +98,20 @@ public record StormParameters(
         return diskBytes / BLOCK_BYTES;
     }
 
-    public static String formatGroupName(int groupIndex) {
-        return "storm-%05d".formatted(groupIndex);
+    DataKind getGroupData(int groupIndex) {
+        return data.selectGroupKind(groupIndex);
+    }
+
+    /** Describes a storm without servers on {@code splitCount} other groups, whose survivors change {@code warmUpBytes}. */
+    public StormParameters describeWarmUp(long warmUpBytes) {
+        checkRange("--warm-up-bytes", warmUpBytes, BLOCK_BYTES, MAX_TOTAL_BYTES);
+        return new StormParameters(splitCount, splitCount, disksPerGroup, splitCount * disksPerGroup, diskBytes,
+            /* mirroredBytes= */ 0, warmUpBytes, Math.min(loserBytes, warmUpBytes), skew, writeSizesBytes, /* traceFile= */ null, data, survivor,
+            /* cutDurationMillis= */ 0, /* decisionDelayMillis= */ 0, /* awaitsCopies= */ true, splitMirroring, /* writeBytesPerSecond= */ 0, /* unsplitWriteBytesPerSecond= */ 0, writtenDisksPerGroup, /* loserWriteIntervalMillis= */ 0, /* referenceDurationMillis= */ 0, link, nodeCount, ~seed, "warm-up");
+    }
+
+    public String formatGroupName(int groupIndex) {
+        return "%s-%05d".formatted(groupNamePrefix, groupIndex);
     }
 
     public static String formatDiskName(int diskIndex) {

@@ -1,5 +1,6 @@
 package dev.custody.lab.bench.storm.workload;
 
+import java.util.stream.Stream;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.Units;
@@ -63,21 +64,32 @@ public final class WorkloadGenerator {
     }
 
     private GroupWorkload generateSplitWorkload(int groupIndex, SplittableRandom random) {
-        int diskCount = parameters.countDisks(groupIndex);
-        List<DiskWrite> mirrored = drawMirroredWrites(diskCount, mirroredCounts[groupIndex], random.split());
-        WriteSource source = new WriteSource(parameters, diskCount, mirrored, random.split());
+        List<DiskWrite> mirrored = drawMirroredWrites(groupIndex, random.split());
+        Divergence divergence = drawDivergence(groupIndex, mirrored, random.split());
         double bytesPerSecond = splitShares[groupIndex] * parameters.writeBytesPerSecond();
         return new GroupWorkload(
                 StormGroup.describeGroup(parameters, groupIndex),
-                mirrored,
+                Stream.concat(mirrored.stream(), divergence.baseWrites().stream()).toList(),
                 createReferenceSchedule(groupIndex, mirrored, bytesPerSecond, random.nextLong()),
-                trace == null
-                        ? source.drawWrites(survivorCounts[groupIndex])
-                        : trace.listWrites(Side.SURVIVOR, groupIndex),
-                trace == null ? source.drawWrites(loserCounts[groupIndex]) : trace.listWrites(Side.LOSER, groupIndex),
+                divergence.survivorWrites(),
+                divergence.loserWrites(),
                 createServerSchedule(groupIndex, mirrored, bytesPerSecond, random.nextLong()),
                 WriteSchedule.createPeriodic(
-                        parameters, Duration.ofMillis(parameters.loserWriteIntervalMillis()), random.nextLong()));
+                        parameters, parameters.getGroupData(groupIndex), Duration.ofMillis(parameters.loserWriteIntervalMillis()), random.nextLong()));
+    }
+
+    private Divergence drawDivergence(int groupIndex, List<DiskWrite> mirrored, SplittableRandom random) {
+        if (trace != null) {
+            return new Divergence(List.of(), trace.listWrites(Side.SURVIVOR, groupIndex), trace.listWrites(Side.LOSER, groupIndex));
+        }
+        int diskCount = parameters.countDisks(groupIndex);
+        DataKind data = parameters.getGroupData(groupIndex);
+        ChangeProfile profile = data.findProfile();
+        if (profile != null) {
+            return ProfiledDisk.drawDivergence(profile, diskCount, survivorCounts[groupIndex], loserCounts[groupIndex], random);
+        }
+        var source = new WriteSource(parameters, data, diskCount, mirrored, random);
+        return new Divergence(List.of(), source.drawWrites(survivorCounts[groupIndex]), source.drawWrites(loserCounts[groupIndex]));
     }
 
     private GroupWorkload generateUnsplitWorkload(int groupIndex, SplittableRandom random) {
@@ -102,7 +114,7 @@ public final class WorkloadGenerator {
     private WriteSchedule createServerSchedule(
             int groupIndex, List<DiskWrite> mirrored, double bytesPerSecond, long seed) {
         int diskCount = Math.min(parameters.writtenDisksPerGroup(), parameters.countDisks(groupIndex));
-        return WriteSchedule.createPoisson(parameters, diskCount, mirrored, bytesPerSecond, seed);
+        return WriteSchedule.createPoisson(parameters, parameters.getGroupData(groupIndex), diskCount, mirrored, bytesPerSecond, seed);
     }
 
     private double[] drawShares(int groupCount, SplittableRandom random) {
@@ -124,7 +136,7 @@ public final class WorkloadGenerator {
             blockCounts[groupIndex] = Math.round(cumulativeShare * totalBlockCount) - assignedCount;
             assignedCount += blockCounts[groupIndex];
             long maxBlockCount =
-                    (long) (parameters.countDisks(groupIndex) * parameters.countBlocksPerDisk() * maxFillRatio);
+                    parameters.countDisks(groupIndex) * (long) (parameters.countBlocksPerDisk() * maxFillRatio);
             if (blockCounts[groupIndex] > maxBlockCount) {
                 throw new IllegalArgumentException(
                         "%s gives one group %s, but its disks allow %s; raise --disk-size or lower --skew"
@@ -138,17 +150,18 @@ public final class WorkloadGenerator {
     }
 
     /** Gives each disk one contiguous range of equal size at a random offset. */
-    private List<DiskWrite> drawMirroredWrites(int diskCount, long blockCount, SplittableRandom groupRandom) {
+    private List<DiskWrite> drawMirroredWrites(int groupIndex, SplittableRandom groupRandom) {
+        int diskCount = parameters.countDisks(groupIndex);
         List<DiskWrite> writes = new ArrayList<>();
         for (int diskIndex = 0; diskIndex < diskCount; diskIndex++) {
-            long diskBlockCount = (blockCount + diskIndex) / diskCount;
+            long diskBlockCount = (mirroredCounts[groupIndex] + diskIndex) / diskCount;
             long startBlock = groupRandom.nextLong(parameters.countBlocksPerDisk() - diskBlockCount + 1);
             for (long blockIndex = 0; blockIndex < diskBlockCount; blockIndex += MIRRORED_WRITE_BLOCK_COUNT) {
                 writes.add(new DiskWrite(
                         diskIndex,
                         (startBlock + blockIndex) * BLOCK_BYTES,
                         (int) Math.min(MIRRORED_WRITE_BLOCK_COUNT, diskBlockCount - blockIndex),
-                        groupRandom.nextLong()));
+                        parameters.getGroupData(groupIndex).createContent(groupRandom.nextLong())));
             }
         }
         return writes;

@@ -23,6 +23,7 @@ public interface WriteSchedule {
     /** Writes one block to each of {@code diskCount} disks, and then a mean of {@code bytesPerSecond}. */
     static WriteSchedule createPoisson(
             StormParameters parameters,
+            DataKind data,
             int diskCount,
             List<DiskWrite> mirroredWrites,
             double bytesPerSecond,
@@ -31,7 +32,7 @@ public interface WriteSchedule {
             return EMPTY;
         }
         return () -> {
-            var source = new WriteSource(parameters, diskCount, mirroredWrites, new SplittableRandom(seed));
+            var source = new WriteSource(parameters, data, diskCount, mirroredWrites, new SplittableRandom(seed));
             List<Entry> initialEntries = IntStream.range(0, diskCount)
                     .mapToObj(diskIndex -> new Entry(source.drawBlockWrite(diskIndex), 0))
                     .toList();
@@ -46,14 +47,14 @@ public interface WriteSchedule {
     }
 
     /** Writes one block to the first disk, and then one in every {@code interval}, at a random phase. */
-    static WriteSchedule createPeriodic(StormParameters parameters, Duration interval, long seed) {
+    static WriteSchedule createPeriodic(StormParameters parameters, DataKind data, Duration interval, long seed) {
         if (interval.isZero()) {
             return EMPTY;
         }
         return () -> {
             SplittableRandom random = new SplittableRandom(seed);
             long phaseNanos = random.nextLong(interval.toNanos());
-            var source = new WriteSource(parameters, 1, List.of(), random);
+            var source = new WriteSource(parameters, data, 1, List.of(), random);
             return Stream.iterate(
                     new Entry(source.drawBlockWrite(0), 0),
                     previous -> new Entry(

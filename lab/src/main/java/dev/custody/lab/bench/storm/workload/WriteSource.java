@@ -11,13 +11,15 @@ import java.util.SplittableRandom;
 /** Draws the writes of one side of a group. Half overwrite mirrored data, and half land anywhere on its disks. */
 final class WriteSource {
     private final StormParameters parameters;
+    private final DataKind data;
     private final int diskCount;
     private final List<DiskWrite> mirroredWrites;
     private final SplittableRandom random;
 
     /** It writes only to the group's first {@code diskCount} disks. */
-    WriteSource(StormParameters parameters, int diskCount, List<DiskWrite> mirroredWrites, SplittableRandom random) {
+    WriteSource(StormParameters parameters, DataKind data, int diskCount, List<DiskWrite> mirroredWrites, SplittableRandom random) {
         this.parameters = parameters;
+        this.data = data;
         this.diskCount = diskCount;
         this.mirroredWrites = mirroredWrites.stream()
                 .filter(write -> write.diskIndex() < diskCount)
@@ -32,7 +34,7 @@ final class WriteSource {
     /** Returns a write of one block anywhere on disk {@code diskIndex}. */
     DiskWrite drawBlockWrite(int diskIndex) {
         return new DiskWrite(
-                diskIndex, random.nextLong(parameters.countBlocksPerDisk()) * BLOCK_BYTES, 1, random.nextLong());
+                diskIndex, random.nextLong(parameters.countBlocksPerDisk()) * BLOCK_BYTES, 1, data.createContent(random.nextLong()));
     }
 
     /** Returns writes that cover exactly {@code distinctBlockCount} blocks, some of them more than once. */
@@ -63,6 +65,6 @@ final class WriteSource {
             blockIndex = mirrored.offset() / BLOCK_BYTES + random.nextInt(mirrored.blockCount());
         }
         long offset = Math.min(blockIndex, parameters.countBlocksPerDisk() - blockCount) * BLOCK_BYTES;
-        return new DiskWrite(diskIndex, offset, blockCount, random.nextLong());
+        return new DiskWrite(diskIndex, offset, blockCount, data.createContent(random.nextLong()));
     }
 }

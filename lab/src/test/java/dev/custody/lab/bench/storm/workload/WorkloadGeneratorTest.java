@@ -37,7 +37,7 @@ class WorkloadGeneratorTest {
         assertThat(listAllWrites(groups))
                 .allSatisfy(write ->
                         assertThat(write.offset()).isBetween(0L, diskBytes - (long) write.blockCount() * BLOCK_BYTES))
-                .extracting(DiskWrite::contentSeed)
+                .extracting(DiskWrite::content)
                 .doesNotHaveDuplicates();
     }
 
@@ -132,7 +132,7 @@ class WorkloadGeneratorTest {
     @ParameterizedTest
     @CsvSource({"RANDOM, 0.99, 1.0", "DATABASE, 1.6, 1.8"})
     void generatesDataOfTheStatedCompressibility(DataKind kind, double minRatio, double maxRatio) {
-        byte[] data = new DiskWrite(0, 0, 64, 1).generateData(kind);
+        byte[] data = new DiskWrite(0, 0, 64, kind.createContent(1)).generateData();
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED)) {
             deflater.setInput(data);
             deflater.finish();
