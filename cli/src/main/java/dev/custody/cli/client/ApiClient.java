@@ -99,6 +99,11 @@ public final class ApiClient {
         pairingCheck.disableCheck();
     }
 
+    /** For a caller, such as a benchmark, that reads only the fields that earlier releases send too. */
+    public void acceptEarlierReleases() {
+        endpoints.acceptEarlierReleases();
+    }
+
     /** Returns a client that asks only the node at {@code endpointUrl}. */
     public ApiClient restrictToEndpoint(URI endpointUrl) {
         return new ApiClient(regionName, List.of(endpointUrl), access, commandDeadline, new PairingCheck());

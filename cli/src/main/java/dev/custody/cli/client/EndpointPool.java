@@ -47,6 +47,7 @@ final class EndpointPool {
     private final PairingCheck pairingCheck;
     private final Deadline commandDeadline;
     private volatile @Nullable NodeEndpoint currentEndpoint;
+    private volatile boolean acceptsEarlierReleases;
 
     EndpointPool(String regionName, List<NodeEndpoint> endpoints, PairingCheck pairingCheck, Deadline commandDeadline) {
         this.commandDeadline = commandDeadline;
@@ -128,6 +129,10 @@ final class EndpointPool {
                         .formatted(regionName, ageSeconds);
     }
 
+    void acceptEarlierReleases() {
+        acceptsEarlierReleases = true;
+    }
+
     /** Makes the next request probe the nodes again. */
     void deselectEndpoint() {
         currentEndpoint = null;
@@ -178,7 +183,8 @@ final class EndpointPool {
                     "the client configuration lists %s under region %s, but that node belongs to region %s"
                             .formatted(endpoint, regionName, view.name()));
         }
-        if (view.version() == null || Version.parse(view.version()).compareTo(MIN_NODE_VERSION) < 0) {
+        if (!acceptsEarlierReleases
+                && (view.version() == null || Version.parse(view.version()).compareTo(MIN_NODE_VERSION) < 0)) {
             throw ApiException.createIncompatible(
                     "region %s runs a release before %s at %s, and this command is from %s; use the command of the region's release until its nodes are upgraded"
                             .formatted(regionName, MIN_NODE_VERSION, endpoint, ProductVersion.readVersion()));

@@ -1,6 +1,7 @@
 package dev.custody.lab.bench;
 
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ClusterClient;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.PortBlock;
@@ -19,6 +20,13 @@ public final class Installation {
             paramLabel = "FILE",
             description = "The custody command of another build, whose nodes and link emulator are measured.")
     private @Nullable Path launcher;
+
+    /** Returns a client that also accepts the nodes of an earlier release. */
+    public static ClusterClient createClient(LocalCluster cluster) {
+        ClusterClient client = cluster.createClient();
+        LocalCluster.REGIONS.forEach(region -> client.getRegion(region).acceptEarlierReleases());
+        return client;
+    }
 
     public boolean isGiven() {
         return launcher != null;

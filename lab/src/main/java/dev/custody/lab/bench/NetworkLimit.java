@@ -43,7 +43,8 @@ public final class NetworkLimit implements Closeable {
         for (LocalNode node : nodes) {
             var configuration = NodeConfiguration.load(cluster.getLayout().getConfigurationFile(node.name()));
             for (int port : List.of(configuration.nodePort(), configuration.linkPort())) {
-runTc("filter add dev lo parent 1: protocol ip u32 match ip dport %d 0xffff flowid 1:1".formatted(port));
+                runTc("filter add dev lo parent 1: protocol ip u32 match ip dport %d 0xffff flowid 1:1"
+                        .formatted(port));
             }
         }
     }

@@ -3,7 +3,6 @@ package dev.custody.lab.bench.storm;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.cli.nbd.NbdClient;
-import dev.custody.lab.bench.storm.workload.DataKind;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.model.Blocks;
 import java.io.IOException;

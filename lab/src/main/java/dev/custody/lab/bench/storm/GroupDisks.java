@@ -1,7 +1,6 @@
 package dev.custody.lab.bench.storm;
 
 import dev.custody.cli.nbd.NbdClient;
-import dev.custody.lab.bench.storm.workload.DataKind;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.StormParameters;
 import java.io.Closeable;

@@ -1,16 +1,15 @@
 package dev.custody.lab.bench.storm;
 
-import dev.custody.lab.bench.storm.workload.StormGroup;
-import dev.custody.lab.bench.NetworkLimit;
-import java.util.List;
+import dev.custody.cli.Output;
 import dev.custody.cli.UnitConverters.Rate;
 import dev.custody.cli.UnitConverters.Size;
-import dev.custody.cli.Output;
 import dev.custody.cli.client.Deadline;
 import dev.custody.lab.bench.BenchmarkCluster;
 import dev.custody.lab.bench.Installation;
+import dev.custody.lab.bench.NetworkLimit;
 import dev.custody.lab.bench.storm.workload.Partition;
 import dev.custody.lab.bench.storm.workload.Side;
+import dev.custody.lab.bench.storm.workload.StormGroup;
 import dev.custody.lab.bench.storm.workload.StormParameters;
 import dev.custody.lab.bench.storm.workload.WorkloadGenerator;
 import dev.custody.lab.link.LinkControl;
@@ -22,6 +21,7 @@ import dev.custody.lab.local.ScopedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -53,14 +53,27 @@ final class LocalStorm {
                 description = "The side of that node: survivor or loser.")
         private Side killSide;
 
-        @Option(names = "--warm-up-bytes", paramLabel = "SIZE", converter = Size.class, description = "First run an untimed storm of this size on other groups. Default: the nodes are cold.")
+        @Option(
+                names = "--warm-up-bytes",
+                paramLabel = "SIZE",
+                converter = Size.class,
+                description = "First run an untimed storm of this size on other groups. Default: the nodes are cold.")
         private @Nullable Long warmUpBytes;
 
-        @Option(names = "--slow-node-rate", paramLabel = "RATE", converter = Rate.class, description = "From the heal on, one node of the losing region receives at most this rate.")
+        @Option(
+                names = "--slow-node-rate",
+                paramLabel = "RATE",
+                converter = Rate.class,
+                description = "From the heal on, one node of the losing region receives at most this rate.")
         private @Nullable Long slowNodeBitsPerSecond;
 
         boolean isAnyGiven() {
-            return installation.isGiven() || tls || coldCache || killDelay != null || warmUpBytes != null || slowNodeBitsPerSecond != null;
+            return installation.isGiven()
+                    || tls
+                    || coldCache
+                    || killDelay != null
+                    || warmUpBytes != null
+                    || slowNodeBitsPerSecond != null;
         }
     }
 
@@ -75,7 +88,9 @@ final class LocalStorm {
     LocalStorm(WorkloadGenerator generator, Options options, Duration timeout, Output output) {
         this.generator = generator;
         this.parameters = generator.getParameters();
-        this.warmUpGenerator = options.warmUpBytes == null ? null : new WorkloadGenerator(parameters.describeWarmUp(options.warmUpBytes));
+        this.warmUpGenerator = options.warmUpBytes == null
+                ? null
+                : new WorkloadGenerator(parameters.describeWarmUp(options.warmUpBytes));
         this.slowNodeLimit = new NetworkLimit("--slow-node-rate", options.slowNodeBitsPerSecond);
         this.options = options;
         this.timeout = timeout;
@@ -103,7 +118,8 @@ final class LocalStorm {
     }
 
     /** Leaves the groups of {@code generator} protected and idle, with their backups in both regions. */
-    private static void runWarmUp(StormCluster cluster, LinkControl link, WorkloadGenerator generator) throws IOException {
+    private static void runWarmUp(StormCluster cluster, LinkControl link, WorkloadGenerator generator)
+            throws IOException {
         var timer = new PhaseTimer(_ -> {});
         try (var host = new LoadHost(cluster, generator, Partition.ALL, timer)) {
             cluster.createGroups(generator.getParameters(), timer);
@@ -112,11 +128,12 @@ final class LocalStorm {
             host.splitGroups();
         }
         link.healLink();
-        TimedResync.runResync(cluster, generator.getParameters(), StormClock.readNanos(), TimedResync.Listener.NONE, timer);
+        TimedResync.runResync(
+                cluster, generator.getParameters(), StormClock.readNanos(), TimedResync.Listener.NONE, timer);
     }
 
     private StormRecord recordStorm(LocalCluster localCluster, PhaseTimer timer) throws IOException {
-        var cluster = new StormCluster(localCluster.createClient(), timeout, output::printWarning);
+        var cluster = new StormCluster(Installation.createClient(localCluster), timeout, output::printWarning);
         LinkControl link = localCluster.connectLink();
         if (warmUpGenerator != null) {
             runWarmUp(cluster, link, warmUpGenerator);
@@ -143,12 +160,15 @@ final class LocalStorm {
             timer.finishPhase("remaining_cut");
             TimedResync resync;
             try (slowNodeLimit) {
-            String loserRegion = StormGroup.listSplitGroups(parameters).getFirst().getLoserRegion();
-            slowNodeLimit.limitInput(localCluster, List.of(localCluster.listNodes(loserRegion).getLast()));
-            long healNanos = StormClock.readNanos();
-            link.healLink();
-            host.startLoserServers();
-            resync = TimedResync.runResync(cluster, parameters, healNanos, meter, timer);
+                String loserRegion =
+                        StormGroup.listSplitGroups(parameters).getFirst().getLoserRegion();
+                slowNodeLimit.limitInput(
+                        localCluster,
+                        List.of(localCluster.listNodes(loserRegion).getLast()));
+                long healNanos = StormClock.readNanos();
+                link.healLink();
+                host.startLoserServers();
+                resync = TimedResync.runResync(cluster, parameters, healNanos, meter, timer);
             }
             ServerLogs logs = host.stopServers();
             return new StormRecord(referenceLatencySeconds, resync, logs, host.verifyGroups(logs), meter.getReadings());

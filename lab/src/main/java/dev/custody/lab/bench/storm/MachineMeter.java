@@ -32,7 +32,7 @@ final class MachineMeter implements TimedResync.Listener, Closeable {
             long northToSouthBytes,
             long southToNorthBytes,
             Map<String, NodeUsage> usageByRegion,
-Map<String, ThreadMeter.PoolUsage> usageByThreadPool,
+            Map<String, ThreadMeter.PoolUsage> usageByThreadPool,
             @Nullable NodeKill nodeKill) {}
 
     private final LocalCluster localCluster;
@@ -60,7 +60,7 @@ Map<String, ThreadMeter.PoolUsage> usageByThreadPool,
     public void startMeasurement() throws IOException {
         readUsage(initialUsageByNode);
         initialLink = link.getStatus();
-threadMeter = new ThreadMeter(localCluster.readState().nodes());
+        threadMeter = new ThreadMeter(localCluster.readState().nodes());
     }
 
     @Override
@@ -88,7 +88,13 @@ threadMeter = new ThreadMeter(localCluster.readState().nodes());
                 - Objects.requireNonNull(initialLink).northToSouthBytes();
         long southToNorthBytes = finalLink.southToNorthBytes() - initialLink.southToNorthBytes();
         readings = new Readings(
-                northToSouthBytes + southToNorthBytes, northToSouthBytes, southToNorthBytes, usageByRegion, Objects.requireNonNull(threadMeter).measurePools(localCluster.readState().nodes()), nodeKill);
+                northToSouthBytes + southToNorthBytes,
+                northToSouthBytes,
+                southToNorthBytes,
+                usageByRegion,
+                Objects.requireNonNull(threadMeter)
+                        .measurePools(localCluster.readState().nodes()),
+                nodeKill);
     }
 
     Readings getReadings() {

@@ -2,7 +2,6 @@ package dev.custody.lab.bench.storm;
 
 import dev.custody.cli.client.Deadline;
 import dev.custody.cli.nbd.NbdException;
-import dev.custody.lab.bench.storm.workload.DataKind;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.Side;
 import dev.custody.lab.bench.storm.workload.WriteSchedule;

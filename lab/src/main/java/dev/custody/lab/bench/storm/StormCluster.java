@@ -219,7 +219,6 @@ final class StormCluster {
     }
 
     private static GroupSelection selectGroups(Collection<StormGroup> groups) {
-        return GroupSelection.selectNames(
-                groups.stream().map(StormGroup::name).toList());
+        return GroupSelection.selectNames(groups.stream().map(StormGroup::name).toList());
     }
 }

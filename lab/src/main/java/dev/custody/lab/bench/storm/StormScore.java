@@ -74,7 +74,7 @@ record StormScore(
                 .streamLatencySeconds(resync.commandNanos(), resync.endNanos())
                 .toArray());
         return new StormScore(
-toSeconds(resync.endNanos() - resync.healNanos()),
+                toSeconds(resync.endNanos() - resync.healNanos()),
                 toSeconds(resync.commandNanos() - resync.healNanos()),
                 toSeconds(resync.stoodDownNanos() - resync.commandNanos()),
                 parameters.loserWriteIntervalMillis() == 0 ? null : measureFencing(record),

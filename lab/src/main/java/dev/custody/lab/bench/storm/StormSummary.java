@@ -62,7 +62,8 @@ final class StormSummary {
                 "command %.2f s, mean %.2f s, last %.2f s, all groups %.2f s",
                 score.decisionDelaySeconds(),
                 score.decisionDelaySeconds() + protection.mean(),
-                score.decisionDelaySeconds() + protection.max(), score.allProtectedSeconds());
+                score.decisionDelaySeconds() + protection.max(),
+                score.allProtectedSeconds());
         if (score.lastBackupCopySeconds() != null) {
             addRow("Backups in both regions", "%.2f s", score.lastBackupCopySeconds());
         }

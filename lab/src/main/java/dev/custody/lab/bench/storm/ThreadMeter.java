@@ -37,7 +37,8 @@ final class ThreadMeter {
             ThreadTimes initial = initialTimes.getOrDefault(directory, new ThreadTimes(times.pool(), 0, 0));
             double cpuSeconds = StormClock.toSeconds(times.cpuNanos() - initial.cpuNanos());
             double runQueueSeconds = StormClock.toSeconds(times.runQueueNanos() - initial.runQueueNanos());
-            usageByPool.merge(times.pool(), new PoolUsage(cpuSeconds, cpuSeconds, runQueueSeconds), PoolUsage::addUsage);
+            usageByPool.merge(
+                    times.pool(), new PoolUsage(cpuSeconds, cpuSeconds, runQueueSeconds), PoolUsage::addUsage);
         });
         return usageByPool;
     }

@@ -52,7 +52,8 @@ record TimedResync(
             throws IOException {
         List<StormGroup> splitGroups = StormGroup.listSplitGroups(parameters);
         listener.startMeasurement();
-        try (var unsplitSampler = new ProtectionSampler(cluster, StormGroup.listAllUnsplitGroups(parameters), healNanos)) {
+        try (var unsplitSampler =
+                new ProtectionSampler(cluster, StormGroup.listAllUnsplitGroups(parameters), healNanos)) {
             cluster.awaitSplits(splitGroups);
             List<TransferPlacement> placements = TransferPlacement.queryPlacements(cluster, splitGroups);
             timer.finishPhase("detect_split");

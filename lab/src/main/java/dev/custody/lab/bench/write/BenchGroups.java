@@ -10,6 +10,7 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.GroupCondition;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.lab.bench.GroupOperations;
+import dev.custody.lab.bench.Installation;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.model.JobAction;
@@ -43,7 +44,7 @@ final class BenchGroups {
 
     BenchGroups(LocalCluster cluster, Duration timeout, Consumer<String> warningListener) {
         this.cluster = cluster;
-        this.client = cluster.createClient();
+        this.client = Installation.createClient(cluster);
         this.operations = new GroupOperations(client, timeout, warningListener);
     }
 

@@ -1,11 +1,11 @@
 package dev.custody.lab.bench.write;
 
-import dev.custody.lab.bench.NetworkLimit;
 import static dev.custody.lab.bench.write.BenchGroups.Target.listFioUrls;
 import static dev.custody.lab.bench.write.WriteParameters.MIB;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 
+import dev.custody.lab.bench.NetworkLimit;
 import dev.custody.lab.link.LinkControl;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.model.JobAction;

@@ -1,12 +1,12 @@
 package dev.custody.lab.bench.write;
 
-import dev.custody.lab.bench.Installation;
-import dev.custody.lab.bench.NetworkLimit;
-import dev.custody.cli.UnitConverters.Rate;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
+import dev.custody.cli.UnitConverters.Rate;
 import dev.custody.cli.UnitConverters.Size;
 import dev.custody.lab.bench.BenchmarkCluster;
+import dev.custody.lab.bench.Installation;
+import dev.custody.lab.bench.NetworkLimit;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
 import java.io.IOException;
@@ -73,7 +73,11 @@ public final class WriteCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
     private int nodeCount;
 
-    @Option(names = "--network-rate", paramLabel = "RATE", converter = Rate.class, description = "After the warm-up, the traffic between the active region's nodes shares this rate.")
+    @Option(
+            names = "--network-rate",
+            paramLabel = "RATE",
+            converter = Rate.class,
+            description = "After the warm-up, the traffic between the active region's nodes shares this rate.")
     private @Nullable Long networkBitsPerSecond;
 
     @Mixin
@@ -94,12 +98,14 @@ public final class WriteCommand implements Callable<Integer> {
         List<BlockRequest> trace = traceFile == null ? List.of() : BlockRequest.readTrace(traceFile);
         Fio.checkInstalled();
         var networkLimit = new NetworkLimit("--network-rate", networkBitsPerSecond);
-        WriteReport report = benchmarkCluster.runScenario(installation,
+        WriteReport report = benchmarkCluster.runScenario(
+                installation,
                 new ClusterOptions(nodeCount, LinkSettings.DEFAULT, Map.of()),
                 output,
                 cluster -> new WriteBenchmark(
                                 cluster, parameters, trace, benchmarkCluster.getTimeout(), output::printProgress)
-                        .runBenchmark(networkLimit), _ -> true);
+                        .runBenchmark(networkLimit),
+                _ -> true);
         output.printResult(report, report::formatText);
         return ExitCode.DONE;
     }

@@ -87,7 +87,21 @@ class StormIT {
 
     @Test
     void verifiesAFleetMixOnWarmNodesBesideIdleGroups() throws IOException {
-        JsonNode report = CommandOutput.runCustody("bench", "storm", "--groups=20", "--split=10", "--data=fleet", "--skew=0", "--mirrored-bytes=0B", "--survivor-bytes=32MiB", "--loser-bytes=4MiB", "--warm-up-bytes=4MiB", "--cut-duration=1s", "--link-rate=40mbit", "--timeout=5m", "--json")
+        JsonNode report = CommandOutput.runCustody(
+                        "bench",
+                        "storm",
+                        "--groups=20",
+                        "--split=10",
+                        "--data=fleet",
+                        "--skew=0",
+                        "--mirrored-bytes=0B",
+                        "--survivor-bytes=32MiB",
+                        "--loser-bytes=4MiB",
+                        "--warm-up-bytes=4MiB",
+                        "--cut-duration=1s",
+                        "--link-rate=40mbit",
+                        "--timeout=5m",
+                        "--json")
                 .assertSuccess()
                 .parseJson();
 

@@ -1,11 +1,11 @@
 package dev.custody.lab.bench.storm;
 
-import dev.custody.lab.bench.storm.workload.BlockContent;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.cli.nbd.NbdClient;
+import dev.custody.lab.bench.storm.workload.BlockContent;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.GroupWorkload;
 import dev.custody.lab.bench.storm.workload.StormFixtures;
@@ -46,7 +46,8 @@ class StormVerifierIT {
         DiskWrite lastWrite = group.survivorWrites().getLast();
         long offset = lastWrite.offset();
         byte[] flippedByte = {(byte) (lastWrite.generateData()[100] ^ 1)};
-        byte[] olderContent = new DiskWrite(lastWrite.diskIndex(), offset, 1, new BlockContent.RandomBytes(0)).generateData();
+        byte[] olderContent =
+                new DiskWrite(lastWrite.diskIndex(), offset, 1, new BlockContent.RandomBytes(0)).generateData();
 
         assertThat(findMismatches(_ -> {})).isEmpty();
         assertMismatchAt(offset, disk -> disk.write(offset + 100, flippedByte));

@@ -38,7 +38,11 @@ final class DivergenceTrace {
             }
             writesByKey
                     .computeIfAbsent(new Key(write.side(), write.group()), _ -> new ArrayList<>())
-                    .add(new DiskWrite(write.disk(), write.offset(), write.length() / BLOCK_BYTES, parameters.getGroupData(write.group()).createContent(random.nextLong())));
+                    .add(new DiskWrite(
+                            write.disk(),
+                            write.offset(),
+                            write.length() / BLOCK_BYTES,
+                            parameters.getGroupData(write.group()).createContent(random.nextLong())));
         }
     }
 

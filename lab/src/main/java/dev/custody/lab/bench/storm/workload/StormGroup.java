@@ -13,7 +13,7 @@ public record StormGroup(int index, String name, int diskCount, boolean split, S
     static StormGroup describeGroup(StormParameters parameters, int groupIndex) {
         return new StormGroup(
                 groupIndex,
-parameters.formatGroupName(groupIndex),
+                parameters.formatGroupName(groupIndex),
                 parameters.countDisks(groupIndex),
                 parameters.isSplit(groupIndex),
                 parameters.getSurvivorRegion(groupIndex));

@@ -84,7 +84,8 @@ public final class StormOptions {
             names = "--data",
             paramLabel = "KIND",
             defaultValue = "random",
-            description = "random (incompressible), database (new pages of rows), or changes to a base: postgres, replicated, sqlite, patches, or fleet (a mix).")
+            description =
+                    "random (incompressible), database (new pages of rows), or changes to a base: postgres, replicated, sqlite, patches, or fleet (a mix).")
     private DataKind data;
 
     @Option(
@@ -198,6 +199,7 @@ public final class StormOptions {
                 referenceDuration.toMillis(),
                 new LinkSettings(rtt.toMillis(), linkBitsPerSecond),
                 nodeCount,
-                seed, "storm");
+                seed,
+                "storm");
     }
 }

@@ -105,9 +105,33 @@ public record StormParameters(
     /** Describes a storm without servers on {@code splitCount} other groups, whose survivors change {@code warmUpBytes}. */
     public StormParameters describeWarmUp(long warmUpBytes) {
         checkRange("--warm-up-bytes", warmUpBytes, BLOCK_BYTES, MAX_TOTAL_BYTES);
-        return new StormParameters(splitCount, splitCount, disksPerGroup, splitCount * disksPerGroup, diskBytes,
-            /* mirroredBytes= */ 0, warmUpBytes, Math.min(loserBytes, warmUpBytes), skew, writeSizesBytes, /* traceFile= */ null, data, survivor,
-            /* cutDurationMillis= */ 0, /* decisionDelayMillis= */ 0, /* awaitsCopies= */ true, splitMirroring, /* writeBytesPerSecond= */ 0, /* unsplitWriteBytesPerSecond= */ 0, writtenDisksPerGroup, /* loserWriteIntervalMillis= */ 0, /* referenceDurationMillis= */ 0, link, nodeCount, ~seed, "warm-up");
+        return new StormParameters(
+                splitCount,
+                splitCount,
+                disksPerGroup,
+                splitCount * disksPerGroup,
+                diskBytes,
+                /* mirroredBytes= */ 0,
+                warmUpBytes,
+                Math.min(loserBytes, warmUpBytes),
+                skew,
+                writeSizesBytes,
+                /* traceFile= */ null,
+                data,
+                survivor,
+                /* cutDurationMillis= */ 0,
+                /* decisionDelayMillis= */ 0,
+                /* awaitsCopies= */ true,
+                splitMirroring,
+                /* writeBytesPerSecond= */ 0,
+                /* unsplitWriteBytesPerSecond= */ 0,
+                writtenDisksPerGroup,
+                /* loserWriteIntervalMillis= */ 0,
+                /* referenceDurationMillis= */ 0,
+                link,
+                nodeCount,
+                ~seed,
+                "warm-up");
     }
 
     public String formatGroupName(int groupIndex) {

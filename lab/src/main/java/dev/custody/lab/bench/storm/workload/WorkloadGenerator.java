@@ -1,6 +1,5 @@
 package dev.custody.lab.bench.storm.workload;
 
-import java.util.stream.Stream;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.Units;
@@ -11,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives any group's writes from the parameters alone, so that separate processes agree on them. Thread-safe. */
@@ -69,27 +69,34 @@ public final class WorkloadGenerator {
         double bytesPerSecond = splitShares[groupIndex] * parameters.writeBytesPerSecond();
         return new GroupWorkload(
                 StormGroup.describeGroup(parameters, groupIndex),
-                Stream.concat(mirrored.stream(), divergence.baseWrites().stream()).toList(),
+                Stream.concat(mirrored.stream(), divergence.baseWrites().stream())
+                        .toList(),
                 createReferenceSchedule(groupIndex, mirrored, bytesPerSecond, random.nextLong()),
                 divergence.survivorWrites(),
                 divergence.loserWrites(),
                 createServerSchedule(groupIndex, mirrored, bytesPerSecond, random.nextLong()),
                 WriteSchedule.createPeriodic(
-                        parameters, parameters.getGroupData(groupIndex), Duration.ofMillis(parameters.loserWriteIntervalMillis()), random.nextLong()));
+                        parameters,
+                        parameters.getGroupData(groupIndex),
+                        Duration.ofMillis(parameters.loserWriteIntervalMillis()),
+                        random.nextLong()));
     }
 
     private Divergence drawDivergence(int groupIndex, List<DiskWrite> mirrored, SplittableRandom random) {
         if (trace != null) {
-            return new Divergence(List.of(), trace.listWrites(Side.SURVIVOR, groupIndex), trace.listWrites(Side.LOSER, groupIndex));
+            return new Divergence(
+                    List.of(), trace.listWrites(Side.SURVIVOR, groupIndex), trace.listWrites(Side.LOSER, groupIndex));
         }
         int diskCount = parameters.countDisks(groupIndex);
         DataKind data = parameters.getGroupData(groupIndex);
         ChangeProfile profile = data.findProfile();
         if (profile != null) {
-            return ProfiledDisk.drawDivergence(profile, diskCount, survivorCounts[groupIndex], loserCounts[groupIndex], random);
+            return ProfiledDisk.drawDivergence(
+                    profile, diskCount, survivorCounts[groupIndex], loserCounts[groupIndex], random);
         }
         var source = new WriteSource(parameters, data, diskCount, mirrored, random);
-        return new Divergence(List.of(), source.drawWrites(survivorCounts[groupIndex]), source.drawWrites(loserCounts[groupIndex]));
+        return new Divergence(
+                List.of(), source.drawWrites(survivorCounts[groupIndex]), source.drawWrites(loserCounts[groupIndex]));
     }
 
     private GroupWorkload generateUnsplitWorkload(int groupIndex, SplittableRandom random) {
@@ -114,7 +121,8 @@ public final class WorkloadGenerator {
     private WriteSchedule createServerSchedule(
             int groupIndex, List<DiskWrite> mirrored, double bytesPerSecond, long seed) {
         int diskCount = Math.min(parameters.writtenDisksPerGroup(), parameters.countDisks(groupIndex));
-        return WriteSchedule.createPoisson(parameters, parameters.getGroupData(groupIndex), diskCount, mirrored, bytesPerSecond, seed);
+        return WriteSchedule.createPoisson(
+                parameters, parameters.getGroupData(groupIndex), diskCount, mirrored, bytesPerSecond, seed);
     }
 
     private double[] drawShares(int groupCount, SplittableRandom random) {

@@ -17,7 +17,12 @@ final class WriteSource {
     private final SplittableRandom random;
 
     /** It writes only to the group's first {@code diskCount} disks. */
-    WriteSource(StormParameters parameters, DataKind data, int diskCount, List<DiskWrite> mirroredWrites, SplittableRandom random) {
+    WriteSource(
+            StormParameters parameters,
+            DataKind data,
+            int diskCount,
+            List<DiskWrite> mirroredWrites,
+            SplittableRandom random) {
         this.parameters = parameters;
         this.data = data;
         this.diskCount = diskCount;
@@ -34,7 +39,10 @@ final class WriteSource {
     /** Returns a write of one block anywhere on disk {@code diskIndex}. */
     DiskWrite drawBlockWrite(int diskIndex) {
         return new DiskWrite(
-                diskIndex, random.nextLong(parameters.countBlocksPerDisk()) * BLOCK_BYTES, 1, data.createContent(random.nextLong()));
+                diskIndex,
+                random.nextLong(parameters.countBlocksPerDisk()) * BLOCK_BYTES,
+                1,
+                data.createContent(random.nextLong()));
     }
 
     /** Returns writes that cover exactly {@code distinctBlockCount} blocks, some of them more than once. */

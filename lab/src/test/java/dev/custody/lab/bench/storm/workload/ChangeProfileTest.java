@@ -33,7 +33,9 @@ class ChangeProfileTest {
         NavigableMap<Long, BlockContent> changes = indexBlocks(workload.survivorWrites());
         long plainBytes = 0;
         long baseBytes = 0;
-        for (List<Long> addresses : changes.keySet().stream().gather(Gatherers.windowFixed(CHUNK_BLOCK_COUNT)).toList()) {
+        for (List<Long> addresses : changes.keySet().stream()
+                .gather(Gatherers.windowFixed(CHUNK_BLOCK_COUNT))
+                .toList()) {
             byte[] chunk = readBlocks(changes, addresses);
             plainBytes += Zstd.compress(chunk, 1).length;
             try (var context = new ZstdCompressCtx()) {
@@ -49,7 +51,8 @@ class ChangeProfileTest {
     @ParameterizedTest
     @CsvSource({"postgres, 2, 1", "replicated, 4, 2", "patches, 7, 7"})
     void repeatsBlocksOnlyOnDisksThatAreCopies(String data, int diskCount, int expectedCopyCount) {
-        NavigableMap<Long, BlockContent> changes = indexBlocks(generateGroup(data, diskCount).survivorWrites());
+        NavigableMap<Long, BlockContent> changes =
+                indexBlocks(generateGroup(data, diskCount).survivorWrites());
 
         long distinctCount = changes.keySet().stream()
                 .map(address -> ByteBuffer.wrap(readBlocks(changes, List.of(address))))
@@ -62,7 +65,8 @@ class ChangeProfileTest {
     @ParameterizedTest
     @CsvSource({"sqlite, 1, 4194304", "postgres, 1, 4194304", "fleet, 50, 1073741824"})
     void changesExactlyTheRequestedBytesInsideTheDisks(String data, int groupCount, long diskBytes) {
-        List<GroupWorkload> groups = createGenerator("--data=" + data, "--groups=" + groupCount, "--disk-size=" + diskBytes)
+        List<GroupWorkload> groups = createGenerator(
+                        "--data=" + data, "--groups=" + groupCount, "--disk-size=" + diskBytes)
                 .generateWorkloads(Partition.ALL);
 
         for (Side side : Side.values()) {
@@ -77,20 +81,28 @@ class ChangeProfileTest {
     }
 
     private static GroupWorkload generateGroup(String data, int diskCount) {
-        return createGenerator("--groups=1", "--data=" + data, "--disks-per-group=" + diskCount, "--mirrored-bytes=0", "--survivor-bytes=" + CHANGED_BYTES)
+        return createGenerator(
+                        "--groups=1",
+                        "--data=" + data,
+                        "--disks-per-group=" + diskCount,
+                        "--mirrored-bytes=0",
+                        "--survivor-bytes=" + CHANGED_BYTES)
                 .generateWorkload(0);
     }
 
     private static NavigableMap<Long, BlockContent> indexBlocks(List<DiskWrite> writes) {
         NavigableMap<Long, BlockContent> contentsByAddress = new TreeMap<>();
-        writes.forEach(write -> write.streamAddresses().forEach(address -> contentsByAddress.put(address, write.content())));
+        writes.forEach(
+                write -> write.streamAddresses().forEach(address -> contentsByAddress.put(address, write.content())));
         return contentsByAddress;
     }
 
     /** Unwritten addresses are left out, and the result ends with as many zero blocks. */
     private static byte[] readBlocks(NavigableMap<Long, BlockContent> contentsByAddress, List<Long> addresses) {
         ByteBuffer blocks = ByteBuffer.allocate(addresses.size() * BLOCK_BYTES);
-        addresses.stream().filter(contentsByAddress::containsKey).forEach(address -> contentsByAddress.get(address).generateBlock(address, blocks));
+        addresses.stream()
+                .filter(contentsByAddress::containsKey)
+                .forEach(address -> contentsByAddress.get(address).generateBlock(address, blocks));
         return blocks.array();
     }
 }
