@@ -143,6 +143,6 @@ public final class ApiSamples {
                 null,
                 Backup.Cause.STAND_DOWN,
                 false);
-        return BackupView.describeBackup(label, storedIn, Map.of());
+        return BackupView.describeBackup(label, storedIn, Map.of(), false);
     }
 }

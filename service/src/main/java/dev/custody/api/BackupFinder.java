@@ -104,11 +104,19 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
     /** {@code detail} must have all its pages. */
     static List<BackupView> describeBackups(GroupReply.Detail detail, String regionName) {
         return detail.backups().stream()
-                .map(backup -> BackupView.describeBackup(backup, regionName, findGroupLabels(backup, detail)))
+                .map(backup -> describeLabel(backup, backup, detail, regionName))
                 .toList();
     }
 
-    static Map<String, String> findGroupLabels(Backup backup, GroupReply.Detail detail) {
+    /** {@code label} is that of {@code backup} or of its fork. */
+    static BackupView describeLabel(Backup label, Backup backup, GroupReply.Detail detail, String regionName) {
+        boolean isGroupDeleted = backup.cause() == Backup.Cause.DELETE_GROUP
+                || backup.deletedGroup() != null
+                || (!backup.tracksDeletion() && isNameReused(backup, detail));
+        return BackupView.describeBackup(label, regionName, findGroupLabels(backup, detail), isGroupDeleted);
+    }
+
+    private static Map<String, String> findGroupLabels(Backup backup, GroupReply.Detail detail) {
         if (backup.cause() == Backup.Cause.DELETE_GROUP || (!backup.tracksDeletion() && isNameReused(backup, detail))) {
             return backup.spec().labels();
         }

@@ -96,7 +96,7 @@ final class BackupRoutes {
         if (label == null) {
             throw new ApiException(ApiError.Code.UNKNOWN_BACKUP, backup.describeMissingFork(region.getName()));
         }
-        return BackupView.describeBackup(label, region.getName(), BackupFinder.findGroupLabels(backup, detail));
+        return BackupFinder.describeLabel(label, backup, detail, region.getName());
     }
 
     private ApiException createUnknownBackupError(String backupId) {

@@ -894,6 +894,7 @@ components:
           description: The earliest end of a hold that no request can end. Null without one
           type: [integer, 'null']
           format: int64
+        group_deleted: {type: boolean, description: Whether the backup's group is known to be deleted. Any group of that name is then another}
     LostRange:
       type: object
       properties:

@@ -78,6 +78,11 @@ public final class ComparisonExports implements AutoCloseable {
 
     /** Returns the variables for {@code backup}. The URL of a disk that the fork or the survivor lacks is empty. Thread-safe. */
     public Map<String, String> buildEnvironment(BackupView backup) throws IOException {
+        if (backup.groupDeleted()) {
+            throw new IOException(
+                    "group %s has been deleted since backup %s, so it has no survivor. Next: custody backup export %2$s, with and without --fork"
+                            .formatted(backup.group(), backup.id()));
+        }
         var retrier = new OutageRetrier(deadline, warningListener);
         BackupView fork =
                 retrier.retryRequest(() -> cluster.getRegion(backup.storedIn()).getFork(backup.id()));

@@ -86,7 +86,8 @@ class BackupExporterTest {
                         false,
                         Backup.ChangeList.EXACT,
                         null,
-                        null));
+                        null,
+                        false));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             new SparseStreamWriter(stream, 1L << 30).writeEnd();

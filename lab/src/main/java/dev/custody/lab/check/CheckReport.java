@@ -61,6 +61,9 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Pr
                         .mapToLong(GroupView.Status::remainingBytes)
                         .max()
                         .orElse(0));
+        counts.put(
+                "point_images",
+                HistoryChecker.selectEvents(events, Event.PointImage.class).count());
         counts.put("faults", HistoryChecker.selectEvents(events, Fault.class).count());
         counts.put(
                 "resizes",

@@ -49,6 +49,11 @@ final class WorkloadOptions {
             description = "Give the groups rpo_policy: strict, and test the RPO during cuts too.")
     boolean usesStrictRpo;
 
+    @Option(
+            names = "--recovery-points",
+            description = "Give the groups a schedule of recovery points, and read and lock those.")
+    boolean usesRecoveryPoints;
+
     Recorder createRecorder(ClusterClient client, HistoryFile history) {
         return new Recorder(
                 client,
@@ -59,7 +64,8 @@ final class WorkloadOptions {
                         Math.toIntExact(diskBytes),
                         usesAllOperations,
                         usesBranchOperations,
-                        usesStrictRpo));
+                        usesStrictRpo,
+                        usesRecoveryPoints));
     }
 
     HistoryFile createHistory(boolean faultsRecorded) throws IOException {

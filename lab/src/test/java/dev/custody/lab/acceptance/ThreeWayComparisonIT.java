@@ -103,6 +103,13 @@ class ThreeWayComparisonIT {
                 .assertSuccess();
         cluster.runProgram("qemu-img", "compare", "sqlite-fork.img", cluster.getExportUrl(SOUTH, "sqlite/data"))
                 .assertSuccess();
+
+        cluster.runCustody("group", "delete", "postgresql", "--yes").assertSuccess();
+        cluster.createGroup("postgresql", SOUTH, "1MiB", "data");
+        assertThat(cluster.runCustody("backup", "run", "--created-by", "incident", "--", "true")
+                        .assertExitCode(ExitCode.ERROR)
+                        .stdout())
+                .contains("group postgresql has been deleted since");
     }
 
     private void resolveSplit() throws Exception {

@@ -77,6 +77,19 @@ class CheckIT {
 
     @Test
     @Timeout(value = 15, unit = TimeUnit.MINUTES)
+    void keepsScheduledPointsExactUntilTheyExpire() throws IOException {
+        Path historyFile = directory.resolve("history.jsonl");
+
+        CommandOutput.runCustody("check", "run", "--recovery-points", "--faults=kill", "--history=" + historyFile)
+                .assertSuccess();
+
+        assertThat(HistoryChecker.selectEvents(HistoryFile.readEvents(historyFile), Event.PointImage.class)
+                        .findAny())
+                .isPresent();
+    }
+
+    @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
     void holdsRecoveryPointAcrossFailoversWhileLinkIsCollapsed() throws IOException {
         Path historyFile = directory.resolve("history.jsonl");
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param spec the group at the seal; {@link GroupSpec#listDisks} lists the backup's disks
  * @param forkId the ID under which the disks at the fork are read and restored; null unless this copy retains them
  * @param heldUntilMillis the earliest end of a hold that no request can end; null without one
+ * @param groupDeleted whether the backup's group is known to be deleted, so that any group of that name is another
  */
 public record BackupView(
         String id,
@@ -48,7 +49,8 @@ public record BackupView(
         boolean groupLabelsEstimated,
         Backup.ChangeList changeList,
         @Nullable String forkId,
-        @Nullable Long heldUntilMillis) {
+        @Nullable Long heldUntilMillis,
+        boolean groupDeleted) {
     /** Orders a backup's copies for reading: by their known losses, and then the original first. */
     public static final Comparator<BackupView> PREFERRED_FIRST = Comparator.comparingLong((BackupView copy) ->
                     copy.lostRanges.stream().mapToLong(LostRange::lengthBytes).sum())
@@ -85,10 +87,12 @@ public record BackupView(
                 groupLabelsEstimated,
                 changeList,
                 forkId,
-                heldUntilMillis);
+                heldUntilMillis,
+                groupDeleted);
     }
 
-    public static BackupView describeBackup(Backup backup, String regionName, Map<String, String> groupLabels) {
+    public static BackupView describeBackup(
+            Backup backup, String regionName, Map<String, String> groupLabels, boolean groupDeleted) {
         return new BackupView(
                 backup.id(),
                 backup.group(),
@@ -114,6 +118,7 @@ public record BackupView(
                 backup.hasEstimatedGroupLabels(),
                 backup.resolveChangeList(),
                 backup.fork() == null ? null : Names.formatForkId(backup.id()),
-                backup.holdRecord().isLocked() ? backup.holdRecord().lockEndMillis() : null);
+                backup.holdRecord().isLocked() ? backup.holdRecord().lockEndMillis() : null,
+                groupDeleted);
     }
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.BackupImage.class),
     @JsonSubTypes.Type(Event.ForkImage.class),
     @JsonSubTypes.Type(Event.StoredBackups.class),
+    @JsonSubTypes.Type(Event.PointImage.class),
+    @JsonSubTypes.Type(Event.StoredPoints.class),
+    @JsonSubTypes.Type(Event.PointLock.class),
     @JsonSubTypes.Type(Event.AwaitedCopies.class),
     @JsonSubTypes.Type(Event.CloneStep.class),
     @JsonSubTypes.Type(Event.Resize.class),
@@ -122,6 +125,16 @@ public sealed interface Event {
 
     /** The fork of a backup that {@code region} listed. */
     record ForkImage(String group, String region, String backupId, List<CellRun> image) implements GroupEvent {}
+
+    /** A scheduled recovery point, as the region {@code label.storedIn} served it. */
+    record PointImage(String group, BackupView label, List<CellRun> image) implements GroupEvent {}
+
+    /** The scheduled points that {@code region} listed. One region's listings do not overlap. */
+    record StoredPoints(String group, String region, Interval time, List<String> pointIds) implements GroupEvent {}
+
+    /** During {@code time}, {@code region} confirmed a hold that no request can end for {@code durationMillis}. */
+    record PointLock(String group, String region, String pointId, Interval time, long durationMillis)
+            implements GroupEvent {}
 
     /** The IDs of the backups that {@code region} listed at the end of the run. */
     record StoredBackups(String group, String region, List<String> backupIds) implements GroupEvent {}

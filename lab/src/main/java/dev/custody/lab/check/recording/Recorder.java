@@ -12,6 +12,7 @@ import dev.custody.lab.local.Polling;
 import dev.custody.model.Outcome;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class Recorder {
     private final RecordingContext context;
     private final List<String> groups;
     private final Random random;
+    private final List<PointReader> pointReaders = new ArrayList<>();
     private final boolean usesAllOperations;
 
     /** The groups are named after {@code seed}, and must not exist. */
@@ -82,6 +84,7 @@ public final class Recorder {
                 audits.entrySet(),
                 audits.size(),
                 audit -> runOrRecordStall(audit.getKey(), audit.getValue()::recordFinalState));
+        pointReaders.forEach(reader -> runOrRecordStall("expiry of points", reader::awaitExpiry));
     }
 
     private GroupAudit startClients(String group, boolean hasOperator, ExecutorService executor) {
@@ -92,6 +95,11 @@ public final class Recorder {
             var abandoningWriter =
                     new AbandoningWriter(context, group, region, new Random((group + region).hashCode()));
             executor.execute(() -> runOrRecordStall(group, abandoningWriter::writeUntilStopped));
+            if (context.workload.usesRecoveryPoints()) {
+                var reader = new PointReader(context, group, region, new Random(random.nextLong()));
+                pointReaders.add(reader);
+                executor.execute(() -> runOrRecordStall(group, reader::readUntilStopped));
+            }
         }
         var jobs = new GroupJobs(context, group);
         if (hasOperator) {

@@ -11,7 +11,8 @@ public record Workload(
         int diskBytes,
         boolean usesAllOperations,
         boolean usesBranchOperations,
-        boolean usesStrictRpo) {
+        boolean usesStrictRpo,
+        boolean usesRecoveryPoints) {
     /** The default {@code diskBytes}. Any other is a multiple of it. */
     public static final int MIN_DISK_BYTES = 2 << 20;
 

@@ -49,6 +49,8 @@ public final class HistoryChecker {
                         selectEvents(events, Event.AwaitedCopies.class)
                                 .findAny()
                                 .isEmpty();
+                    case EXACT_POINT, KEPT_POINT ->
+                        selectEvents(events, Event.PointImage.class).findAny().isEmpty();
                     case ISOLATED_CLONE ->
                         selectEvents(events, Event.CloneStep.class).findAny().isEmpty();
                     case CLEAN_RESIZE ->
@@ -94,6 +96,7 @@ public final class HistoryChecker {
         RequestCheck.checkRequests(record);
         BackupCheck.checkBackups(record);
         new ForkCheck(record, lineage).checkForks();
+        new PointCheck(record, lineage, start).checkPoints();
         new BranchCheck(record, lineage, start).checkBranches();
         new OperationCheck(record, lineage, lagCheck).checkOperations();
         LateWriteCheck.checkReconnections(record);

@@ -16,6 +16,8 @@ public enum Promise {
     ISOLATED_CLONE,
     KEPT_BACKUP,
     SECOND_COPY,
+    EXACT_POINT,
+    KEPT_POINT,
     CLEAN_RESIZE,
     UNIQUE_EPOCH,
     GUARDED_STAND_DOWN,

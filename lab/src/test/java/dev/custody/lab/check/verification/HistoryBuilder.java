@@ -237,7 +237,8 @@ final class HistoryBuilder {
                 false,
                 Backup.ChangeList.EXACT,
                 null,
-                null);
+                null,
+                false);
     }
 
     void failConnection(String region, String gateway) {
