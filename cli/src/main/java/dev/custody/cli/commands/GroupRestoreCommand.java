@@ -12,7 +12,7 @@ import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
-import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -84,7 +84,8 @@ final class GroupRestoreCommand extends RoleJobCommand {
                                         .filter(result -> result.epoch() != null)
                                         .count()
                                 < 2
-                        || results.stream().noneMatch(result -> result.outcome() == Outcome.DONE));
+                        || results.stream()
+                                .allMatch(result -> result.reason() == RefusalReason.AMBIGUOUS_RECOVERY_POINT));
         if (!resultsByGroup.isEmpty()) {
             throw new CommandException(
                     ExitCode.REFUSED,
