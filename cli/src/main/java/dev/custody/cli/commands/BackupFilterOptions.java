@@ -27,12 +27,8 @@ final class BackupFilterOptions {
     private @Nullable String cause;
 
     BackupSelection createSelection(Collection<String> ids, Map<String, String> selector) {
-        return new BackupSelection(
-                new TreeSet<>(ids),
-                createdBy == null ? null : Names.checkId("request", createdBy),
-                selector,
-                empty,
-                cause == null ? null : BackupSelection.parseCause(cause),
-                null);
+        var selection = new BackupSelection(
+                new TreeSet<>(ids), createdBy == null ? null : Names.checkId("request", createdBy), selector, empty);
+        return cause == null ? selection : selection.withCause(BackupSelection.parseCause(cause));
     }
 }

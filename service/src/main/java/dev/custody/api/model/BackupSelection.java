@@ -44,6 +44,10 @@ public record BackupSelection(
         return new BackupSelection(new TreeSet<>(backupIds), null, Map.of(), false);
     }
 
+    public BackupSelection withCause(Backup.Cause newCause) {
+        return new BackupSelection(ids, createdBy, selector, empty, newCause, confirmedIds);
+    }
+
     public BackupSelection withConfirmedIds(Collection<String> backupIds) {
         return new BackupSelection(ids, createdBy, selector, empty, cause, new TreeSet<>(backupIds));
     }
