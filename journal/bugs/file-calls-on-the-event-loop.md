@@ -12,20 +12,24 @@ primaries changed. The inline read path had been checked for `read`, but not for
 | The rest of a partly written block, read again after its prefetch | The first write of the queue reads it without blocking, and keeps the content. That also removed the prefetch's expiry timer |
 | The scans of `group diff`, backup comparisons, change counts and freeing deltas | Their steps are background queries |
 | Digests and the upgrade check | On threads |
+| Counts of changes for a status, a resync or a full standby | Tried on cached indexes, and otherwise counted in the background. A reply is built again once its counts exist (`ChangeSizes`), so only a timeout makes it show bounds |
+| A clone's gaps | The same attempt. After a miss, a thread prefetches the index and the task is repeated. That run may block, or indexes larger than their cache would repeat it forever |
+| Log entries that have left the cache | Read in the background. A joiner then never sees the end of a growing log, so a read that covered the rest of the log at its start counts as reaching it |
+| Supplying, locating, writing and syncing a damaged block | Background reads. The write had seemed to need the loop for atomicity with its check, but folds and deletions already wait for earlier reads |
 
 A comparison makes several dependent queries per step. One hand-off for each would have cost two per scattered block, so `Layers.runQueriesInBackground` captures both layers
 once, and runs the whole step on a thread.
 
 **Rejected.** Trusting a hole marker without the `lseek`. That check is what finds a lost write to the checksum file.
 
-A repair's sync in the background failed `DamageTest`, which requires a repair to be durable when it returns, so it stays. Reading the blocks for another replica's
-repair in the background failed `DamageUnderWritesTest`: a peer that answers heartbeats but no request for 4 s makes the requester rebuild itself. So that stays too.
+Reading the blocks for another replica's repair in the background failed `DamageUnderWritesTest` twice: a peer with a slow disk answers heartbeats but no
+request, so each repetition started another read, and after 4 s the requester rebuilt itself. The peer now answers a repetition with `RepairDelay`.
 Measuring the space only on demand failed `FullReplicaTest`, because each heartbeat then reported the space at the previous one. Polling alone did not pass either:
 batched heartbeats already took up to the second that the test allows. A reply whose space has halved or doubled is therefore not batched.
 
 **Changed tests.** `LogRetentionTest.givesUpRetentionOnFullVolume` polls the space during its 100 ms, instead of asking once after them. `BulkFilesTest.keepsAnAbandonedFileForASlowRead`
 drew the delay of its slow read at random, and the new background work made that draw short. The delay is now always the former maximum.
 
-**Open.** `ChangeSize.countChanges`, `ZeroDeltas`, `SourceDamage` and `CloneBlocks.findGap` read indexes inside decisions that cannot wait, and can seek in a base. Log entries that have left the cache
-are read on the loop, and a repair writes its block there, because it must be atomic with its check of the layer. Falling back to upper bounds on a cache miss would make `diverged_bytes`
-depend on the cache, so these need their callers changed.
+`StoreFixture.repairBlocks` and `EqualChecksumsTest` now wait for the repair's callback, with the same assertions.
+
+**Left on the loop.** `SourceDamage` looks up one address after every running replica has lost its block. A transfer whose indexes are not cached is ordered by the upper bound of its size.

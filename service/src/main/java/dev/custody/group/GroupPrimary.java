@@ -371,19 +371,15 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     }
 
     private void sendDescription(Consumer<GroupReply> respond, Supplier<GroupReply> buildReply) {
-        mirror.runAfterPeerRecord(() -> context.getLog().runUnderLease(() -> respond.accept(buildReply.get())));
+        mirror.runAfterPeerRecord(() ->
+                context.getLog().runUnderLease(() -> context.getChangeSizes().buildWithCounts(buildReply, respond)));
     }
 
     /** Called inside replication's apply, so it only notes the commit; the reaction runs as a task of its own. */
     void handleCommit(GroupCommand command) {
         if (command instanceof GroupCommand.WriteBlocks) {
             uncommittedWrites.handleCommit();
-            divergence.handleWriteCommit();
-
             return;
-        }
-        if (command instanceof GroupCommand.FillGap) {
-            divergence.handleWriteCommit();
         }
         mirror.getSender().dropOutdatedTransfer();
         shard.ticker().requestAdvance(this);

@@ -4,12 +4,13 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.storage.BlockingQueries;
+import dev.custody.storage.CacheMissException;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.ChangeEstimate;
 import dev.custody.storage.Layers.ExtentSlice;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,37 +27,29 @@ public record ChangeSize(long changedBytes, long dataBytes) {
         return convertEstimate(layers.estimateChanges(baseLayerId, layerId));
     }
 
-    /** Counts exactly up to {@link #MAX_COUNTED_EXTENTS} ranges. Beyond that, or after damage, returns upper bounds. */
-    public static ChangeSize countChanges(
-            Layers layers,
-            long baseLayerId,
-            long layerId,
-            @Nullable Layout layout,
-            Consumer<CorruptDataException> onDamage) {
-        ChangeEstimate estimate = layers.estimateChanges(baseLayerId, layerId);
-        if (estimate.extentCount() == 0 || exceedsCountLimit(estimate)) {
-            return convertEstimate(estimate).limitToDisks(layout);
-        }
-        try {
-            return sumExtents(layers, baseLayerId, layerId, layout);
-        } catch (CorruptDataException exception) {
-            onDamage.accept(exception);
-            return convertEstimate(estimate).limitToDisks(layout);
-        }
-    }
-
-    /** Returns an upper bound on the data, and counts it if zeroes may have replaced some of what was written. */
+    /** Returns an upper bound on the data. If zeroes may have replaced some of it, a count from cached indexes lowers that. */
     public static long computeDataBytes(Layers layers, long baseLayerId, long layerId) {
-        ChangeSize estimate = estimateChanges(layers, baseLayerId, layerId);
-        // The store reports damage to its listener, which starts the repair.
-        return estimate.dataBytes() == 0 || estimate.dataBytes() == estimate.changedBytes()
-                ? estimate.dataBytes()
-                : countChanges(layers, baseLayerId, layerId, null, _ -> {}).dataBytes();
+        ChangeEstimate estimate = layers.estimateChanges(baseLayerId, layerId);
+        ChangeSize bounds = convertEstimate(estimate);
+        try {
+            return bounds.mayOverstateData() && !exceedsCountLimit(estimate)
+                    ? sumExtents(layers.withoutBlocking(), baseLayerId, layerId, null)
+                            .dataBytes()
+                    : bounds.dataBytes();
+        } catch (CacheMissException | CorruptDataException _) {
+            // The store reports damage to its listener, which starts the repair.
+            return bounds.dataBytes();
+        }
     }
 
-    /** Returns whether {@link #countChanges} would return upper bounds. */
+    /** Returns whether the changes have too many ranges to be counted in one step. */
     public static boolean exceedsCountLimit(ChangeEstimate estimate) {
         return estimate.extentCount() > MAX_COUNTED_EXTENTS;
+    }
+
+    /** For upper bounds: whether zeroes may have replaced some of the data. */
+    public boolean mayOverstateData() {
+        return dataBytes > 0 && dataBytes != changedBytes;
     }
 
     /** Lowers upper bounds to the size of the disks. Without a {@code layout}, only data counts as changed. */
@@ -87,7 +80,8 @@ public record ChangeSize(long changedBytes, long dataBytes) {
         return blockCount;
     }
 
-    private static ChangeSize sumExtents(Layers layers, long baseLayerId, long layerId, @Nullable Layout layout) {
+    public static ChangeSize sumExtents(
+            BlockingQueries layers, long baseLayerId, long layerId, @Nullable Layout layout) {
         ChangeSize size = new ChangeSize(0, 0);
         for (long address = 0; address < Blocks.END_ADDRESS; ) {
             ExtentSlice slice =
@@ -98,7 +92,7 @@ public record ChangeSize(long changedBytes, long dataBytes) {
         return size;
     }
 
-    private static ChangeSize convertEstimate(ChangeEstimate estimate) {
+    public static ChangeSize convertEstimate(ChangeEstimate estimate) {
         return new ChangeSize(estimate.blockCount() * BLOCK_BYTES, estimate.dataBlockCount() * BLOCK_BYTES);
     }
 }

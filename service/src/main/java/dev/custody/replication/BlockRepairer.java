@@ -1,11 +1,14 @@
 package dev.custody.replication;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.RepairBlocks;
+import dev.custody.replication.ReplicationMessage.RepairDelay;
 import dev.custody.replication.ReplicationMessage.RepairRefusal;
 import dev.custody.replication.ReplicationMessage.RepairRequest;
 import dev.custody.storage.BlockRepair;
-import dev.custody.storage.BlockRepair.Mismatch;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.GroupLog;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +63,8 @@ final class BlockRepairer {
         }
     }
 
+    private record PendingReply(NodeId requester, long startAddress) {}
+
     private final ReplicationContext context;
     private final Replica replica;
 
@@ -66,6 +72,7 @@ final class BlockRepairer {
     private final Map<DamagedBlocks, Repair> repairs = new LinkedHashMap<>();
 
     private final LostBlocks lostBlocks = new LostBlocks();
+    private final Set<PendingReply> pendingReplies = new HashSet<>();
 
     private long nextRecheckTick;
 
@@ -120,11 +127,7 @@ final class BlockRepairer {
             return;
         }
         for (Repair repair : List.copyOf(repairs.values())) {
-            try {
-                advanceRepair(repair);
-            } catch (CorruptDataException indexDamage) {
-                requestRebuild(indexDamage);
-            }
+            advanceRepair(repair);
             if (repairs.isEmpty()) {
                 return;
             }
@@ -135,7 +138,9 @@ final class BlockRepairer {
     void answerRequest(NodeId sender, RepairRequest request) {
         DamagedBlocks range = request.range();
         long appliedIndex = replica.getCopy().getAppliedIndex();
-        if (appliedIndex >= request.minAppliedIndex() && getStore().containsLayer(range.layerId())) {
+        if (pendingReplies.contains(new PendingReply(sender, range.startAddress()))) {
+            context.outbox().send(sender, new RepairDelay(replica.getGroupId(), range));
+        } else if (appliedIndex >= request.minAppliedIndex() && getStore().containsLayer(range.layerId())) {
             sendIntactBlocks(sender, range, range.endAddress());
         } else if (appliedIndex == 0 || replica.isReceivingImage()) {
             context.outbox().send(sender, new RepairRefusal(replica.getGroupId(), range));
@@ -150,6 +155,11 @@ final class BlockRepairer {
     void receiveRefusal(NodeId sender, DamagedBlocks range) {
         listRepairs(range).forEach(repair -> recordRefusal(repair, sender, range));
         reconcileState();
+    }
+
+    /** A peer's slow disk is no reason for a rebuild. */
+    void receiveDelay(DamagedBlocks range) {
+        listRepairs(range).forEach(repair -> repair.attemptCount = 0);
     }
 
     LostBlocks getLostBlocks() {
@@ -187,25 +197,40 @@ final class BlockRepairer {
 
     /** Sends the blocks from the start of {@code range} to {@code endAddress}, or to the first one damaged here. */
     private void sendIntactBlocks(NodeId requester, DamagedBlocks range, long endAddress) {
-        try {
-            Layers.BlockSlice slice = getStore()
-                    .getLayers()
-                    .readChanges(
-                            Layers.EMPTY, range.layerId(), range.startAddress(), endAddress, MAX_REPLY_BLOCK_COUNT);
-            long appliedIndex = getStore().getAppliedIndex();
-            long appliedTerm = getStore().getLog().getTerm(appliedIndex);
-            var reply = new RepairBlocks(
-                    replica.getGroupId(), range, slice.endAddress(), slice.blocks(), appliedIndex, appliedTerm);
-            context.outbox().send(requester, reply);
-        } catch (CorruptDataException exception) {
+        GroupStore store = getStore();
+        LogPosition applied = replica.getCopy().getAppliedPosition();
+        var query = new Layers.Query(
+                Layers.EMPTY,
+                range.layerId(),
+                range.startAddress(),
+                endAddress,
+                MAX_REPLY_BLOCK_COUNT,
+                MAX_REPLY_BLOCK_COUNT);
+        var pendingReply = new PendingReply(requester, range.startAddress());
+        pendingReplies.add(pendingReply);
+        Consumer<Layers.BlockSlice> sendSlice = slice -> {
+            pendingReplies.remove(pendingReply);
+            context.outbox()
+                    .send(
+                            requester,
+                            new RepairBlocks(
+                                    replica.getGroupId(),
+                                    range,
+                                    slice.endAddress(),
+                                    slice.blocks(),
+                                    applied.index(),
+                                    applied.term()));
+        };
+        store.getLayers().readChangesInBackground(query, _ -> {}, sendSlice, damage -> {
+            pendingReplies.remove(pendingReply);
             // The store reports the damage to its listener, which starts the repair here.
-            DamagedBlocks damaged = exception.getDamagedBlocks();
-            if (damaged != null && damaged.startAddress() > range.startAddress()) {
-                sendIntactBlocks(requester, range, damaged.startAddress());
-            } else if (damaged != null) {
+            DamagedBlocks damaged = damage.getDamagedBlocks();
+            if (damaged != null && damaged.startAddress() == range.startAddress()) {
                 context.outbox().send(requester, new RepairRefusal(replica.getGroupId(), range));
+            } else if (damaged != null && store.equals(getStore()) && store.containsLayer(range.layerId())) {
+                sendIntactBlocks(requester, range, damaged.startAddress());
             }
-        }
+        });
     }
 
     private void addRepair(DamagedBlocks range, CorruptDataException cause) {
@@ -221,28 +246,23 @@ final class BlockRepairer {
     }
 
     private void advanceRepair(Repair repair) {
-        updateRequest(repair);
-        for (NodeId sender : List.copyOf(repair.replies.keySet())) {
-            RepairBlocks reply = repair.replies.get(sender);
-            if (reply != null && reply.appliedIndex() <= getStore().getAppliedIndex()) {
-                repair.replies.remove(sender);
-                writeBlocks(repair, sender, reply);
-                updateRequest(repair);
-            }
+        BlockRepair.Request request = repair.blocks.isBusy() ? null : repair.blocks.findRequest(this::reconcileState);
+        if (repair.blocks.isBusy()) {
+            return;
         }
+        updateRequest(repair, request);
         if (repair.request == null) {
             repair.blocks.close();
             repairs.values().remove(repair);
         } else if (repair.hasDamagedChecksum) {
             requestRebuild(repair.cause);
-        } else if (context.getTickCount() >= repair.nextAttemptTick) {
+        } else if (!startWrite(repair) && context.getTickCount() >= repair.nextAttemptTick) {
             sendRequest(repair, repair.request);
         }
     }
 
     /** The attempts for one block are counted across layers, so that damage that no peer can mend ends in a rebuild. */
-    private static void updateRequest(Repair repair) {
-        BlockRepair.Request request = repair.blocks.findRequest();
+    private static void updateRequest(Repair repair, BlockRepair.@Nullable Request request) {
         if (Objects.equals(request, repair.request)) {
             return;
         }
@@ -274,23 +294,40 @@ final class BlockRepairer {
         peers.forEach(peer -> context.outbox().send(peer, message));
     }
 
-    private void writeBlocks(Repair repair, NodeId sender, RepairBlocks reply) {
-        if (!hasAppliedEntry(reply.appliedIndex(), reply.appliedTerm())) {
-            return;
+    /** Returns whether a reply was usable. */
+    private boolean startWrite(Repair repair) {
+        for (NodeId sender : List.copyOf(repair.replies.keySet())) {
+            RepairBlocks reply = requireNonNull(repair.replies.get(sender));
+            if (reply.appliedIndex() <= getStore().getAppliedIndex()) {
+                repair.replies.remove(sender);
+                if (hasAppliedEntry(reply.appliedIndex(), reply.appliedTerm())) {
+                    repair.blocks.writeBlocks(
+                            reply.blocks(),
+                            reply.endAddress(),
+                            reply.appliedIndex(),
+                            outcome -> recordOutcome(repair, sender, reply, outcome));
+                    return true;
+                }
+            }
         }
-        Mismatch mismatch = repair.blocks.findMismatch(reply.blocks(), reply.endAddress(), reply.appliedIndex());
-        if (mismatch == Mismatch.CHECKSUM) {
-            repair.hasDamagedChecksum = true;
-        } else if (mismatch == Mismatch.CHECKSUM_AND_DATA) {
-            repair.mismatchingPeers.add(sender);
-            recordRefusal(repair, sender, reply.range());
-        } else if (repair.blocks.writeBlocks(reply.blocks(), reply.endAddress(), reply.appliedIndex())) {
-            DamagedBlocks range = reply.range();
+        return false;
+    }
+
+    private void recordOutcome(Repair repair, NodeId sender, RepairBlocks reply, BlockRepair.Outcome outcome) {
+        DamagedBlocks range = reply.range();
+        boolean isCurrent = listRepairs(range).contains(repair);
+        if (outcome == BlockRepair.Outcome.REPAIRED) {
             var prefix = new DamagedBlocks(range.layerId(), range.startAddress(), reply.endAddress());
             LOG.info(
                     "group={}: repaired {} from node={}", replica.getPlacement().groupName(), prefix, sender.name());
             lostBlocks.removeRange(prefix, getStore()::containsLayer);
+        } else if (outcome == BlockRepair.Outcome.CHECKSUM_DAMAGED && isCurrent) {
+            repair.hasDamagedChecksum = true;
+        } else if (outcome == BlockRepair.Outcome.MISMATCHED && isCurrent) {
+            repair.mismatchingPeers.add(sender);
+            recordRefusal(repair, sender, range);
         }
+        reconcileState();
     }
 
     /** A replica may have applied entries that a recovery has abandoned since. One term has only one log. */

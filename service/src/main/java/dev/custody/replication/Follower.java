@@ -264,9 +264,7 @@ final class Follower implements Role {
     }
 
     private void applyEntries() {
-        if (copy.applyEntries(Math.min(commitIndex, durableMatchIndex), () -> {})) {
-            applyTask.scheduleRun();
-        }
+        copy.applyEntries(Math.min(commitIndex, durableMatchIndex), () -> {}, applyTask::scheduleRun);
     }
 
     private void discardCopyIfUseful(long requiredBytes) {

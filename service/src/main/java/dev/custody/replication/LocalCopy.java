@@ -1,5 +1,7 @@
 package dev.custody.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.model.Cbor;
 import dev.custody.model.LogPosition;
 import dev.custody.model.Stored;
@@ -46,6 +48,11 @@ final class LocalCopy {
     private final WriteRateMeter writeRateMeter = new WriteRateMeter();
     private DurableState state;
     private long retainedIndex = -1;
+
+    /** Not null during a background read of the next entries to apply. */
+    private @Nullable Runnable onLoaded;
+
+    private List<LogEntry> loadedEntries = List.of();
 
     /** The ranges that this copy's import replaced. If their damage recurs, a full copy ends the loop. */
     private List<AddressRange> replacedRanges = List.of();
@@ -167,26 +174,23 @@ final class LocalCopy {
         }
     }
 
-    /** Reads a bounded run of entries, which is empty if they are damaged. */
-    List<LogEntry> readEntries(long firstIndex, long maxBytes) {
-        try {
-            return getLog().readEntries(firstIndex, (int) Math.min(maxBytes, MAX_READ_BYTES));
-        } catch (CorruptDataException exception) {
-            markDamaged(exception);
-            return List.of();
-        }
-    }
-
     /**
      * Applies a bounded run of the entries up to {@code lastIndex}, which are committed and durable here.
      *
-     * @return whether another call would apply more
+     * @param requestNextCall runs once another call would apply more, which can be after a read in the background
      */
-    boolean applyEntries(long lastIndex, Runnable afterEachEntry) {
+    void applyEntries(long lastIndex, Runnable afterEachEntry, Runnable requestNextCall) {
         if (getAppliedIndex() >= lastIndex) {
-            return false;
+            return;
         }
-        List<LogEntry> entries = readEntries(getAppliedIndex() + 1, MAX_READ_BYTES);
+        List<LogEntry> entries = loadedEntries.isEmpty() && onLoaded == null
+                ? getLog().readCachedEntries(getAppliedIndex() + 1, MAX_READ_BYTES)
+                : loadedEntries;
+        loadedEntries = List.of();
+        if (entries.isEmpty()) {
+            loadEntries(lastIndex, requestNextCall);
+            return;
+        }
         for (LogEntry entry : entries) {
             if (entry.index() > lastIndex) {
                 break;
@@ -200,7 +204,9 @@ final class LocalCopy {
             store.setAppliedIndex(entry.index());
             afterEachEntry.run();
         }
-        return !entries.isEmpty() && getAppliedIndex() < lastIndex;
+        if (getAppliedIndex() < lastIndex) {
+            requestNextCall.run();
+        }
     }
 
     /** Replaces this copy, which is then unusable, and returns its successor. */
@@ -225,6 +231,26 @@ final class LocalCopy {
         var successor = new LocalCopy(groupId, shardStore.openGroup(groupId), factory, damageListener);
         successor.setTerm(state.term());
         return successor;
+    }
+
+    /** Entries after {@code lastIndex} are dropped, because they may be truncated during the read. */
+    private void loadEntries(long lastIndex, Runnable callback) {
+        if (onLoaded == null) {
+            getLog().readEntriesInBackground(
+                            getAppliedIndex() + 1,
+                            MAX_READ_BYTES,
+                            entries -> {
+                                loadedEntries = entries.stream()
+                                        .filter(entry -> entry.index() <= lastIndex)
+                                        .toList();
+                                Runnable latestCallback = requireNonNull(onLoaded);
+                                onLoaded = null;
+                                latestCallback.run();
+                            },
+                            // The store reports the damage to its listener, which has this copy rebuilt.
+                            _ -> onLoaded = null);
+        }
+        onLoaded = callback;
     }
 
     private static List<AddressRange> omitContainedRanges(List<AddressRange> ranges, List<AddressRange> containers) {

@@ -189,15 +189,22 @@ final class LogSender {
         return isAwaited() || context.outbox().getAvailableBytes(followerNode) > 0 || !primary.isServing();
     }
 
-    /** Recent entries are in memory. Reading those at once also lets a follower reach the end of a growing log. */
     private void readEntries() {
         if (!canSendEntries()) {
             endWaitForWindow();
-        } else if (readPermit != null && log.isArchived(nextIndex)) {
-            log.readArchivedEntries(nextIndex, computeReadBytes(), this::sendArchivedEntries, this::handleDamage);
+            return;
+        }
+        int maxBytes = computeReadBytes();
+        List<LogEntry> entries = log.readCachedEntries(nextIndex, maxBytes);
+        if (entries.isEmpty()) {
+            // Under continuous writes, the log has grown again whenever a read ends.
+            boolean isLastRead =
+                    !log.isArchived(nextIndex) && log.estimateBytes(nextIndex, log.getLastIndex()) < maxBytes;
+            log.readEntriesInBackground(
+                    nextIndex, maxBytes, loaded -> sendLoadedEntries(loaded, isLastRead), this::handleDamage);
         } else {
             endWaitForWindow();
-            sendEntries(primary.getCopy().readEntries(nextIndex, computeReadBytes()));
+            sendEntries(entries);
         }
     }
 
@@ -209,13 +216,14 @@ final class LogSender {
                         context.outbox().getCatchUpWindow(followerNode).computeReadBytes());
     }
 
-    private void sendArchivedEntries(List<LogEntry> entries) {
+    private void sendLoadedEntries(List<LogEntry> entries, boolean isLastRead) {
         endWaitForWindow();
         if (!canSendEntries()) {
             return;
         }
         if (entries.getFirst().index() == nextIndex) {
             sendEntries(entries);
+            reachedEnd |= isLastRead;
         } else {
             requestWindow();
         }
@@ -230,15 +238,12 @@ final class LogSender {
     }
 
     private void sendEntries(List<LogEntry> entries) {
-        failed = entries.isEmpty();
-        if (!failed) {
-            List<LogEntry> sentEntries = payloads.replaceWithReferences(entries);
-            sendAppend(sentEntries, true);
-            if (!isAwaited()) {
-                context.outbox().recordCatchUp(followerNode, sentEntries);
-            }
-            requestWindow();
+        List<LogEntry> sentEntries = payloads.replaceWithReferences(entries);
+        sendAppend(sentEntries, true);
+        if (!isAwaited()) {
+            context.outbox().recordCatchUp(followerNode, sentEntries);
         }
+        requestWindow();
     }
 
     private void endWaitForWindow() {

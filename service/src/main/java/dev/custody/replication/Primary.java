@@ -318,9 +318,7 @@ final class Primary implements Role, ReplicatedLog {
         replica.markUnsettled();
         startServingIfReady();
         advanceCommitIndex();
-        if (copy.applyEntries(commitIndex, this::handleAppliedEntry)) {
-            progressTask.scheduleRun();
-        }
+        copy.applyEntries(commitIndex, this::handleAppliedEntry, progressTask::scheduleRun);
         confirmationRound = requestedConfirmationRound;
         long confirmedRound = Math.min(confirmationRound, followers.findConfirmedRound());
         confirmationCallbacks.runCallbacks(confirmedRound);

@@ -15,6 +15,7 @@ import dev.custody.replication.ReplicationMessage.LeaseRevoked;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.replication.ReplicationMessage.RepairBlocks;
+import dev.custody.replication.ReplicationMessage.RepairDelay;
 import dev.custody.replication.ReplicationMessage.RepairRefusal;
 import dev.custody.replication.ReplicationMessage.RepairRequest;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
@@ -282,6 +283,8 @@ public final class ReplicaManager {
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveBlocks(sender, reply));
             case RepairRefusal refusal ->
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveRefusal(sender, refusal.range()));
+            case RepairDelay delay ->
+                runOnReplica(groupId, replica -> replica.getRepairer().receiveDelay(delay.range()));
             case ExtentRequest request ->
                 runOnReplica(groupId, replica -> replica.getHoleVerifier().answerRequest(sender, request));
             case ExtentReply reply ->

@@ -232,6 +232,10 @@ public sealed interface ReplicationMessage extends Message {
     @Wire(22)
     record RepairRefusal(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range) implements ReplicaMessage {}
 
+    /** The sender's disk is still reading {@code range} for an earlier request. */
+    @Wire(222)
+    record RepairDelay(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range) implements ReplicaMessage {}
+
     /** The sender's content of the requested {@code range}, up to {@code endAddress}, at its applied entry. */
     @Wire(23)
     record RepairBlocks(

@@ -2,6 +2,7 @@ package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,23 +16,27 @@ public interface BlockRepair {
      */
     record Request(DamagedBlocks range, long minAppliedIndex) {}
 
-    /** What another replica's block contradicts, although it should have the local version. */
-    enum Mismatch {
-        NONE,
-        /** It equals the stored block, so the local checksum is damaged. */
-        CHECKSUM,
-        /** Either replica may be wrong. */
-        CHECKSUM_AND_DATA
+    /** What another replica's blocks did for the request's first block. */
+    enum Outcome {
+        REPAIRED,
+        /** They may have another version, or the layer no longer reads the damaged block. */
+        IGNORED,
+        /** The other replica's block equals the stored one, so the local checksum is damaged. */
+        CHECKSUM_DAMAGED,
+        /** It matches neither the checksum nor the stored block, so either replica may be wrong. */
+        MISMATCHED
     }
+
+    /** Returns whether background work is running. Only {@link #skipBlock} and {@link #close} may be called meanwhile. */
+    boolean isBusy();
 
     /**
      * Returns the request that starts at the lowest remaining block, or null once no layer reads any of them. The result
-     * changes when its layer is merged away or its first block is repaired, skipped or overwritten.
-     *
-     * @throws CorruptDataException if an index is damaged
+     * changes when its layer is merged away or its first block is repaired, skipped or overwritten. It is null too if the call
+     * has made the repair {@link #isBusy busy} with the search for a layer, after which {@code onIdle} runs.
      */
     @Nullable
-    Request findRequest();
+    Request findRequest(Runnable onIdle);
 
     /** Gives up the block at {@code address}. */
     void skipBlock(long address);
@@ -41,12 +46,9 @@ public interface BlockRepair {
      * sourceAppliedIndex} is outside the request's bounds, or {@code blocks} does not match the recorded checksum.
      *
      * @param blocks another replica's {@link Layers#readChanges} against {@link Layers#EMPTY} for the request's range
-     * @return whether the request's first block was repaired
+     * @param onOutcome runs once the written blocks are durable, and never inside this call
      */
-    boolean writeBlocks(BlockBatch blocks, long endAddress, long sourceAppliedIndex);
-
-    /** Compares the request's first block with {@code blocks}. The parameters are those of {@link #writeBlocks}. */
-    Mismatch findMismatch(BlockBatch blocks, long endAddress, long sourceAppliedIndex);
+    void writeBlocks(BlockBatch blocks, long endAddress, long sourceAppliedIndex, Consumer<Outcome> onOutcome);
 
     /** Ends the tracking of writes. Idempotent. */
     void close();

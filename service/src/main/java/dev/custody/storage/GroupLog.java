@@ -32,11 +32,14 @@ public interface GroupLog {
     /** Returns whether the entry has been applied and moved out of the shared log, so that reading it may be slow. */
     boolean isArchived(long index);
 
+    /** Like {@link #readEntries}, but ends before the first entry that is not in memory, and so may be empty. */
+    List<LogEntry> readCachedEntries(long firstIndex, int maxBytes);
+
     /**
-     * Like {@link #readEntries}, without blocking, for an entry that {@link #isArchived}. Exactly one callback runs, never
-     * inside this call.
+     * Like {@link #readEntries}, without blocking, for an entry that is not in memory. Exactly one callback runs,
+     * never inside this call. Uncommitted entries may have been truncated by then.
      */
-    void readArchivedEntries(
+    void readEntriesInBackground(
             long firstIndex, int maxBytes, Consumer<List<LogEntry>> onEntries, Consumer<CorruptDataException> onDamage);
 
     /** Returns the bytes last given to {@link #saveReplicaState}; empty for a new replica. */

@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
 import dev.custody.model.Stored;
 import java.util.List;
@@ -43,12 +44,11 @@ public interface Layers extends BlockingQueries {
 
     /** The parameters of {@link #readChanges}, with separate limits for data blocks and extents. */
     record Query(
-            long baseLayerId,
-            long layerId,
-            long startAddress,
-            long endAddress,
-            int maxBlockCount,
-            int maxExtentCount) {}
+            long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount, int maxExtentCount) {
+        public static Query createUnlimited(long baseLayerId, long layerId) {
+            return new Query(baseLayerId, layerId, 0, Blocks.END_ADDRESS, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        }
+    }
 
     /** Adds an empty leaf under an existing layer. {@code layerId} has never been used in this group. */
     void createLayer(long layerId, long parentLayerId);
@@ -69,6 +69,14 @@ public interface Layers extends BlockingQueries {
      */
     void runQueriesInBackground(
             Query query, Consumer<BlockingQueries> work, Runnable onEnd, Consumer<CorruptDataException> onDamage);
+
+    boolean containsLayer(long layerId);
+
+    /** Returns a view whose synchronous queries throw {@link CacheMissException} instead of waiting for the disk. */
+    Layers withoutBlocking();
+
+    /** Like {@link #listChanges} for two layers of the tree, but all extents are zero extents. It reads only the indexes of runs. */
+    ExtentSlice listChangedAddresses(Query query);
 
     /** Like {@link #listChanges}, without blocking. It ignores the query's {@code maxBlockCount}. */
     void listChangesInBackground(Query query, Consumer<ExtentSlice> onSlice, Consumer<CorruptDataException> onDamage);

@@ -4,15 +4,17 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Names;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event loop that waits for the file system stalls all groups of its shard, and its heartbeats. */
 final class EventLoopBlockingTest {
@@ -48,7 +50,7 @@ final class EventLoopBlockingTest {
         pair.scheduler.runFor(FOLD_DURATION);
         disk.checkAll();
 
-        assertThat(blockingCalls).allMatch(EventLoopBlockingTest::isKnownIssue);
+        assertThat(blockingCalls).isEmpty();
     }
 
     @Test
@@ -66,12 +68,54 @@ final class EventLoopBlockingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "ChangeSize reads the indexes of runs on the loop", withExceptions = AssertionError.class)
     void countsDivergenceWithoutBlocking() {
         divergeFromStandby();
 
-        pair.north.awaitStatus(GROUP_NAME);
+        assertThat(pair.north.awaitStatus(GROUP_NAME).divergedBytes()).isEqualTo(DATA_BYTES);
 
+        assertThat(blockingCalls).isEmpty();
+    }
+
+    @Test
+    void repairsBlockWithoutBlocking() {
+        byte[] block = new byte[BLOCK_BYTES];
+        pair.scheduler.getRandom().nextBytes(block);
+        pair.awaitWrite(pair.startWrite(pair.north, 0, block));
+        pair.scheduler.runFor(FOLD_DURATION);
+        StoredBlocks.flipBlockOutsideLog(List.of(pair.findPrimary(pair.north)), block);
+
+        GroupReply.Attached attached = pair.north.awaitReply(
+                GROUP_NAME, new GroupRequest.Attach(GroupOracle.DISK_NAMES.getFirst(), null, null));
+        var read = new GroupRequest.Read(attached.attachment(), 0, BLOCK_BYTES);
+        pair.north.awaitReply(GROUP_NAME, read);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(pair.north.awaitReply(GROUP_NAME, read).data()).isEqualTo(block);
+        assertThat(blockingCalls).isEmpty();
+    }
+
+    /** The follower replays its own log, and the primary reads both archived and recent entries for it. */
+    @Test
+    void catchesUpWithoutBlocking() {
+        SimulatedNode primary = pair.findPrimary(pair.north);
+        SimulatedNode follower = pair.north.region().listNodes().stream()
+                .filter(node -> !node.equals(primary))
+                .findFirst()
+                .orElseThrow();
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        follower.crash();
+        for (int count = 0; count < 2; count++) {
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+            pair.writeBytes(pair.north, BLOCK_BYTES);
+        }
+
+        follower.start();
+        recordBlockingCalls();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        UUID groupId = Names.deriveGroupId(GROUP_NAME);
+        assertThat(follower.getProcess().store().openGroup(groupId).getAppliedIndex())
+                .isEqualTo(primary.getProcess().store().openGroup(groupId).getAppliedIndex());
         assertThat(blockingCalls).isEmpty();
     }
 
@@ -107,9 +151,5 @@ final class EventLoopBlockingTest {
         if (!stack.contains("InMemoryVolume.readIfCached")) {
             blockingCalls.add(stack);
         }
-    }
-
-    private static boolean isKnownIssue(List<String> stack) {
-        return stack.contains("ChangeSize.countChanges") || stack.contains("DiskGroupLog.readEntries");
     }
 }

@@ -1,5 +1,7 @@
 package dev.custody.group.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.group.primary.OtherGroups;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
@@ -8,7 +10,10 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.runtime.flow.WaitReason;
+import dev.custody.storage.CacheMissException;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.ExtentSlice;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,6 +49,10 @@ public final class CloneBlocks {
     private final List<Extent> writeClaims = new ArrayList<>();
     private final List<Extent> copyClaims = new ArrayList<>();
     private List<Runnable> waiters = new ArrayList<>();
+    private Layers.@Nullable Query lastQuery;
+
+    /** Lets a repeated task read its indexes from the page cache, so that it ends even if they exceed the index cache. */
+    private boolean isIndexPrefetched;
 
     public CloneBlocks(PrimaryContext context, OtherGroups otherGroups) {
         this.context = context;
@@ -63,8 +72,11 @@ public final class CloneBlocks {
         long headLayerId = context.getCommitted().getChain().getHeadLayerId();
         long gapStart = Math.max(startAddress, origin.copiedAddress());
         while (gapStart < limit) {
-            ExtentSlice written = context.getLayers()
-                    .listChanges(origin.baseLayerId(), headLayerId, gapStart, limit, STEP_EXTENT_COUNT);
+            lastQuery = new Layers.Query(origin.baseLayerId(), headLayerId, gapStart, limit, 0, STEP_EXTENT_COUNT);
+            Layers layers = isIndexPrefetched
+                    ? context.getLayers()
+                    : context.getLayers().withoutBlocking();
+            ExtentSlice written = layers.listChangedAddresses(lastQuery);
             long gapEnd = written.endAddress();
             for (Extent extent : written.extents()) {
                 if (extent.startAddress() > gapStart) {
@@ -94,14 +106,32 @@ public final class CloneBlocks {
         waiters.add(() -> runUntilReadable(task));
     }
 
-    /** Runs {@code task}, and again later if it finds the index damaged. */
+    /** Runs {@code task}, and again later if it finds the index damaged or not in memory. */
     void runUntilReadable(Runnable task) {
         try {
             task.run();
+        } catch (CacheMissException _) {
+            context.getLayers()
+                    .listChangesInBackground(
+                            requireNonNull(lastQuery), _ -> runAfterPrefetch(task), _ -> runAfterPrefetch(task));
         } catch (CorruptDataException exception) {
             context.reportCorruption(exception);
-            retryLater(() -> runUntilReadable(task));
+            retryLater(() -> repeatTask(task));
         }
+    }
+
+    private void runAfterPrefetch(Runnable task) {
+        if (!context.isStopped()) {
+            isIndexPrefetched = true;
+            repeatTask(task);
+            isIndexPrefetched = false;
+        }
+    }
+
+    /** The first queued write may be waiting for {@code task}. */
+    private void repeatTask(Runnable task) {
+        runUntilReadable(task);
+        context.getWriteQueue().scheduleRetry(WaitReason.CLONE_GAP);
     }
 
     /**

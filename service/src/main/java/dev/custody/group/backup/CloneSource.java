@@ -14,7 +14,6 @@ import dev.custody.group.state.BackupTable;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
-import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
@@ -115,7 +114,7 @@ public final class CloneSource {
                     "the primary of group %s did not answer; check `custody node list`".formatted(clone.groupName());
             otherGroups.callGroup(
                     clone.groupName(),
-                    createRequest(clone, layout, "", true),
+                    createRequest(clone, layout, "", true, 0),
                     DRY_RUN_TIMEOUT,
                     reply -> answer.accept(reply.result()),
                     () -> answer.accept(new CommandResult(Outcome.FAILED, null, silence, 0, null, null)));
@@ -128,6 +127,15 @@ public final class CloneSource {
     }
 
     private void sendCreation(BackupTable.Clone clone) {
+        context.getChangeSizes()
+                .buildWithCounts(
+                        () -> isUndecided(clone.requestId()) && !Names.isDrillName(clone.groupName())
+                                ? countDataBytes(clone.backupId())
+                                : 0L,
+                        dataBytes -> sendCreation(clone, dataBytes));
+    }
+
+    private void sendCreation(BackupTable.Clone clone, long dataBytes) {
         if (!isUndecided(clone.requestId())) {
             sentRequestIds.remove(clone.requestId());
             return;
@@ -139,7 +147,7 @@ public final class CloneSource {
         catalog.requestPlacement(clone.groupName());
         otherGroups.callGroup(
                 clone.groupName(),
-                createRequest(clone, layout, operator, false),
+                createRequest(clone, layout, operator, false, dataBytes),
                 CREATION_TIMEOUT,
                 reply -> {
                     sentRequestIds.remove(clone.requestId());
@@ -179,7 +187,7 @@ public final class CloneSource {
     }
 
     private GroupRequest.CreateClone createRequest(
-            BackupTable.Clone clone, Layout layout, String operator, boolean dryRun) {
+            BackupTable.Clone clone, Layout layout, String operator, boolean dryRun, long dataBytes) {
         GroupSpec source = layout.spec();
         List<ServerSpec> servers = source.servers().stream()
                 .map(server -> clone.startServers()
@@ -204,13 +212,13 @@ public final class CloneSource {
                         : requireNonNull(context.getCommitted().getRequests().findEntry(clone.requestId()))
                                 .attemptNumber(),
                 clone.force(),
-                dryRun || Names.isDrillName(clone.groupName()) ? 0 : countDataBytes(clone.backupId()));
+                dataBytes);
     }
 
     private long countDataBytes(String backupId) {
         StoredBackup backup = requireNonNull(context.getCommitted().findBackupOrFork(backupId));
-        return ChangeSize.countChanges(
-                        context.getLayers(), Layers.EMPTY, backup.layerId(), backup.layout(), context::reportCorruption)
+        return context.getChangeSizes()
+                .countChanges(Layers.EMPTY, backup.layerId(), backup.layout())
                 .dataBytes();
     }
 

@@ -48,27 +48,14 @@ public final class Divergence {
     private boolean isComparingBackup;
     private long comparisonStartMillis = NOT_SCHEDULED;
 
-    /** The layers between which {@link #countedSize} was counted; null after a write. */
-    private @Nullable LayerPair countedLayers;
-
-    private ChangeSize countedSize = new ChangeSize(0, 0);
-
     public Divergence(PrimaryContext context) {
         this.context = context;
         this.counter = new ChangeCounter(context, () -> getDivergedLayers().forkLayerId());
     }
 
-    public void handleWriteCommit() {
-        countedLayers = null;
-    }
-
     public ChangeSize countDivergence() {
         LayerPair layers = getDivergedLayers();
-        if (!layers.equals(countedLayers)) {
-            countedLayers = layers;
-            countedSize = countChanges(layers.forkLayerId(), layers.headLayerId(), findLayout());
-        }
-        return countedSize;
+        return countChanges(layers.forkLayerId(), layers.headLayerId(), findLayout());
     }
 
     /** Like {@link #countDivergence}, but scans any number of ranges if a plan may need them and some may be trimmed. */
@@ -262,6 +249,6 @@ public final class Divergence {
     }
 
     private ChangeSize countChanges(long baseLayerId, long layerId, @Nullable Layout layout) {
-        return ChangeSize.countChanges(context.getLayers(), baseLayerId, layerId, layout, context::reportCorruption);
+        return context.getChangeSizes().countChanges(baseLayerId, layerId, layout);
     }
 }

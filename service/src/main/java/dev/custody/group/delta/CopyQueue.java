@@ -445,8 +445,8 @@ public final class CopyQueue {
     }
 
     private long countDataBytes(long baseLayerId, StoredBackup backup) {
-        return ChangeSize.countChanges(
-                        context.getLayers(), baseLayerId, backup.layerId(), backup.layout(), context::reportCorruption)
+        return context.getChangeSizes()
+                .countChanges(baseLayerId, backup.layerId(), backup.layout())
                 .dataBytes();
     }
 

@@ -135,10 +135,13 @@ public final class DeltaSender {
         GroupState state = context.getCommitted();
         long headLayerId = state.getChain().getHeadLayerId();
         PeerRecord peer = state.getCustody().peer();
-        long writtenBytes = state.getCustody().splitBrainRisk() || (peer != null && peer.atFork())
-                ? ChangeSize.computeDataBytes(context.getLayers(), baseLayerId, headLayerId)
-                : ChangeSize.estimateChanges(context.getLayers(), baseLayerId, headLayerId)
-                        .dataBytes();
+        boolean mayResync = state.getCustody().splitBrainRisk() || (peer != null && peer.atFork());
+        ChangeSize bounds = ChangeSize.estimateChanges(context.getLayers(), baseLayerId, headLayerId);
+        long writtenBytes = mayResync && bounds.mayOverstateData()
+                ? context.getChangeSizes()
+                        .countChanges(baseLayerId, headLayerId, null)
+                        .dataBytes()
+                : bounds.dataBytes();
         return writtenBytes + state.getUncopiedBytes();
     }
 

@@ -2,22 +2,26 @@ package dev.custody.group.delta;
 
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.storage.BlockingQueries;
+import dev.custody.storage.CacheMissException;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.Layers.ChangeEstimate;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Recognizes the deltas that only zero blocks. A full standby accepts them, because they need no space and may free some. */
 final class ZeroDeltas {
     private static final int SLICE_EXTENT_COUNT = 256;
     private static final int MAX_SLICE_COUNT = 256;
+    private static final int MAX_RESULT_COUNT = 8;
 
     private record Changes(long baseLayerId, long layerId, ChangeEstimate estimate) {}
 
     private final Layers layers;
 
-    /** Spares a sender that waits for space a scan at every tick. */
-    private @Nullable Changes lastChangesWithData;
+    /** Spares a sender that waits for space a scan at every tick. A background scan counts as false until it ends. */
+    private final LinkedHashMap<Changes, AtomicBoolean> results = new LinkedHashMap<>();
 
     ZeroDeltas(Layers layers) {
         this.layers = layers;
@@ -29,27 +33,36 @@ final class ZeroDeltas {
         if (changes.estimate().dataBlockCount() == 0) {
             return true;
         }
-        if (!changes.equals(lastChangesWithData) && scanForZeroes(baseLayerId, layerId)) {
-            return true;
+        if (results.size() > MAX_RESULT_COUNT) {
+            results.pollFirstEntry();
         }
-        lastChangesWithData = changes;
-        return false;
+        return results.computeIfAbsent(changes, this::startScan).get();
     }
 
-    private boolean scanForZeroes(long baseLayerId, long layerId) {
-        long address = 0;
+    private AtomicBoolean startScan(Changes changes) {
+        var result = new AtomicBoolean();
         try {
-            for (int count = 0; count < MAX_SLICE_COUNT && address < Blocks.END_ADDRESS; count++) {
-                Layers.ExtentSlice slice =
-                        layers.listChanges(baseLayerId, layerId, address, Blocks.END_ADDRESS, SLICE_EXTENT_COUNT);
-                if (!slice.extents().stream().allMatch(Extent::zero)) {
-                    return false;
-                }
-                address = slice.endAddress();
+            result.set(scanForZeroes(layers.withoutBlocking(), changes));
+        } catch (CacheMissException | CorruptDataException _) {
+            layers.runQueriesInBackground(
+                    Layers.Query.createUnlimited(changes.baseLayerId(), changes.layerId()),
+                    queries -> result.set(scanForZeroes(queries, changes)),
+                    () -> {},
+                    // The store reports the damage to its listener, which starts the repair.
+                    _ -> results.remove(changes));
+        }
+        return result;
+    }
+
+    private static boolean scanForZeroes(BlockingQueries queries, Changes changes) {
+        long address = 0;
+        for (int count = 0; count < MAX_SLICE_COUNT && address < Blocks.END_ADDRESS; count++) {
+            Layers.ExtentSlice slice = queries.listChanges(
+                    changes.baseLayerId(), changes.layerId(), address, Blocks.END_ADDRESS, SLICE_EXTENT_COUNT);
+            if (!slice.extents().stream().allMatch(Extent::zero)) {
+                return false;
             }
-        } catch (CorruptDataException _) {
-            // The store reports the damage to its listener, which starts the repair.
-            return false;
+            address = slice.endAddress();
         }
         return address == Blocks.END_ADDRESS;
     }

@@ -54,6 +54,7 @@ public final class PrimaryContext {
     /** Separate from {@link #writeQueue}, whose first write may be waiting for a chunk of a clone's origin. */
     private final AdmissionQueue chunkQueue;
 
+    private final ChangeSizes changeSizes = new ChangeSizes(this);
     private boolean stopped;
 
     public PrimaryContext(
@@ -155,6 +156,10 @@ public final class PrimaryContext {
     /** Returns the layers for a stored copy, whose markers are permanent, so it waits for every absent replica. */
     public Layers getLayersForStoredCopy() {
         return layers.markLostBlocks(log::isLostOnAllReplicas);
+    }
+
+    public ChangeSizes getChangeSizes() {
+        return changeSizes;
     }
 
     public GroupSpace getSpace() {

@@ -116,7 +116,7 @@ record ChangeHistory(
             return new Interval(merge.lastIndex(), unchanged, merge.dataBlockCount());
         }
         RunWriter writer = new RunWriter(changeFile);
-        List<BlockSource> zeroes = List.of(BlockSource.selectContent(merge.sources(), List.of()));
+        List<BlockSource> zeroes = List.of(BlockSource.selectAddresses(merge.sources()));
         for (MergeScan scan = new MergeScan(context, zeroes, 0, END_ADDRESS); !scan.isFinished(); ) {
             writer.writeReferences(scan.advance(SEGMENT_EXTENT_COUNT, SEGMENT_EXTENT_COUNT));
         }

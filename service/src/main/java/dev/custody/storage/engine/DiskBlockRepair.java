@@ -5,26 +5,32 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.storage.BlockRepair;
-import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.BlockLocation;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.BlockSource;
 import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.MergeScan;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rewrites damaged blocks where they are stored, which repairs every layer that shares them. No fold writes there
- * meanwhile: a fold writes only blocks that no layer reads from the base. A rewrite reports the damage that it moves.
+ * Rewrites damaged blocks where they are stored, which repairs every layer that shares them. The write counts as a background
+ * read: a running fold writes only blocks that no layer reads from the base, and later folds and deletions wait for it. A rewrite
+ * reports the damage that it moves.
  */
 final class DiskBlockRepair implements BlockRepair {
     private final StorageContext context;
@@ -33,6 +39,7 @@ final class DiskBlockRepair implements BlockRepair {
     private long layerId;
     private long minAppliedIndex;
     private @Nullable Request request;
+    private boolean isBusy;
 
     DiskBlockRepair(StorageContext context, DiskGroupStore group, long layerId, List<BlockLocation> locations) {
         this.context = context;
@@ -46,20 +53,23 @@ final class DiskBlockRepair implements BlockRepair {
     }
 
     @Override
-    public @Nullable Request findRequest() {
-        if (group.isRetired()) {
+    public boolean isBusy() {
+        return isBusy;
+    }
+
+    @Override
+    public @Nullable Request findRequest(Runnable onIdle) {
+        if (group.isRetired() || remainingBlocks.isEmpty()) {
+            return null;
+        }
+        if (!group.containsLayer(layerId)) {
+            selectLayerThatReads(remainingBlocks.firstEntry().getValue(), onIdle);
             return null;
         }
         if (!isRequestCurrent()) {
-            while (!remainingBlocks.isEmpty()
-                    && !selectLayerThatReads(remainingBlocks.firstEntry().getValue())) {
-                remainingBlocks.pollFirstEntry();
-            }
-            request = remainingBlocks.isEmpty()
-                    ? null
-                    : new Request(
-                            new DamagedBlocks(layerId, remainingBlocks.firstKey(), remainingBlocks.lastKey() + 1),
-                            minAppliedIndex);
+            request = new Request(
+                    new DamagedBlocks(layerId, remainingBlocks.firstKey(), remainingBlocks.lastKey() + 1),
+                    minAppliedIndex);
         }
         return request;
     }
@@ -70,53 +80,29 @@ final class DiskBlockRepair implements BlockRepair {
     }
 
     @Override
-    public boolean writeBlocks(BlockBatch blocks, long endAddress, long sourceAppliedIndex) {
-        if (!hasRequestedVersion(sourceAppliedIndex)) {
-            return false;
+    public void writeBlocks(BlockBatch blocks, long endAddress, long sourceAppliedIndex, Consumer<Outcome> onOutcome) {
+        List<BlockLocation> locations =
+                List.copyOf(remainingBlocks.headMap(endAddress).values());
+        if (!hasRequestedVersion(sourceAppliedIndex) || locations.isEmpty()) {
+            runInBackground(() -> Outcome.IGNORED, onOutcome, () -> {});
+            return;
         }
-        long firstAddress = remainingBlocks.firstKey();
-        Set<String> changedFileNames = new TreeSet<>();
-        try {
-            for (BlockLocation location :
-                    List.copyOf(remainingBlocks.headMap(endAddress).values())) {
-                if (writeBlock(location, blocks)) {
-                    changedFileNames.add(location.fileName());
-                    remainingBlocks.remove(location.address());
-                }
-            }
-            context.volume().syncFiles(changedFileNames);
-        } catch (CorruptDataException damage) {
-            group.reportDamage(damage);
-            return false;
-        }
-        if (remainingBlocks.containsKey(firstAddress)) {
-            // A rewrite may have moved the block since the request was made.
-            request = null;
-            return false;
-        }
-        return true;
-    }
-
-    @Override
-    public Mismatch findMismatch(BlockBatch blocks, long endAddress, long sourceAppliedIndex) {
-        if (!hasRequestedVersion(sourceAppliedIndex) || remainingBlocks.firstKey() >= endAddress) {
-            return Mismatch.NONE;
-        }
-        BlockLocation location = remainingBlocks.firstEntry().getValue();
-        byte[] content = new byte[BLOCK_BYTES];
-        blocks.copyTo(location.address(), 0, content);
-        try {
-            Mapping.Data stored = findBlock(layerId, location);
-            if (stored == null || stored.matchesBlock(0, content, 0)) {
-                return Mismatch.NONE;
-            }
-        } catch (CorruptDataException _) {
-            // writeBlocks reports the unreadable index.
-            return Mismatch.NONE;
-        }
-        ByteBuffer storedContent = ByteBuffer.allocate(BLOCK_BYTES);
-        context.volume().readIfPresent(location.fileName(), location.position(), storedContent);
-        return Arrays.equals(content, storedContent.array()) ? Mismatch.CHECKSUM : Mismatch.CHECKSUM_AND_DATA;
+        List<BlockSource> sources = captureSources(layerId, locations);
+        runInBackground(
+                () -> overwriteBlocks(sources, locations, blocks),
+                outcomes -> {
+                    for (int index = 0; index < locations.size(); index++) {
+                        if (outcomes.get(index) == Outcome.REPAIRED) {
+                            remainingBlocks.remove(locations.get(index).address());
+                        }
+                    }
+                    if (outcomes.getFirst() == Outcome.IGNORED) {
+                        // A write or a rewrite has hidden the block in this layer.
+                        layerId = Layers.EMPTY;
+                    }
+                    onOutcome.accept(outcomes.getFirst());
+                },
+                () -> onOutcome.accept(Outcome.IGNORED));
     }
 
     @Override
@@ -148,40 +134,92 @@ final class DiskBlockRepair implements BlockRepair {
                 && remainingBlocks.containsKey(request.range().startAddress());
     }
 
-    /** Prefers the selected layer, and then the newest, which is the last to be merged away. */
-    private boolean selectLayerThatReads(BlockLocation location) {
-        if (group.containsLayer(layerId) && findBlock(layerId, location) != null) {
-            return true;
-        }
+    /**
+     * Prefers the newest layer, which is the last to be merged away. If a write hides the block there during the search, {@link
+     * #writeBlocks} detects that.
+     */
+    private void selectLayerThatReads(BlockLocation location, Runnable onIdle) {
+        Map<Long, List<BlockSource>> sourcesByLayerId = new LinkedHashMap<>();
         for (LayerLink link : group.getTree().listLinks().reversed()) {
-            if (findBlock(link.layerId(), location) != null) {
-                selectLayer(link.layerId());
-                return true;
-            }
+            sourcesByLayerId.put(link.layerId(), captureSources(link.layerId(), List.of(location)));
         }
-        return false;
+        runInBackground(
+                () -> sourcesByLayerId.entrySet().stream()
+                        .filter(layer -> findBlock(layer.getValue(), location) != null)
+                        .map(Map.Entry::getKey)
+                        .toList(),
+                layerIds -> {
+                    if (layerIds.isEmpty()) {
+                        remainingBlocks.remove(location.address());
+                    }
+                    layerIds.stream().filter(group::containsLayer).findFirst().ifPresent(this::selectLayer);
+                    onIdle.run();
+                },
+                onIdle);
     }
 
     private void selectLayer(long newLayerId) {
         layerId = newLayerId;
         minAppliedIndex = group.getLastWriteIndex(newLayerId);
+        request = null;
     }
 
-    private boolean writeBlock(BlockLocation location, BlockBatch blocks) {
-        Mapping.Data stored = findBlock(layerId, location);
+    /** A damaged index or a missing file ends this repair. The store reports it to its listener, which starts a larger one. */
+    private <T> void runInBackground(Supplier<T> work, Consumer<T> onResult, Runnable onFailure) {
+        isBusy = true;
+        group.submitRead(
+                work,
+                result -> {
+                    isBusy = false;
+                    onResult.accept(result);
+                },
+                _ -> {
+                    isBusy = false;
+                    remainingBlocks.clear();
+                    onFailure.run();
+                });
+    }
+
+    private List<BlockSource> captureSources(long readLayerId, List<BlockLocation> locations) {
+        List<Extent> extents = locations.stream()
+                .map(location -> new Extent(location.address(), location.address() + 1, false))
+                .toList();
+        return group.getTree().listSources(Layers.EMPTY, readLayerId, memtable -> memtable.copyExtents(extents));
+    }
+
+    private List<Outcome> overwriteBlocks(List<BlockSource> sources, List<BlockLocation> locations, BlockBatch blocks) {
+        List<Outcome> outcomes = new ArrayList<>();
+        Set<String> changedFileNames = new TreeSet<>();
+        for (BlockLocation location : locations) {
+            outcomes.add(overwriteBlock(sources, location, blocks));
+            if (outcomes.getLast() == Outcome.REPAIRED) {
+                changedFileNames.add(location.fileName());
+            }
+        }
+        context.volume().syncFiles(changedFileNames);
+        return outcomes;
+    }
+
+    private Outcome overwriteBlock(List<BlockSource> sources, BlockLocation location, BlockBatch blocks) {
+        Mapping.Data stored = findBlock(sources, location);
+        if (stored == null) {
+            return Outcome.IGNORED;
+        }
         byte[] content = new byte[BLOCK_BYTES];
         blocks.copyTo(location.address(), 0, content);
-        if (stored == null || !stored.matchesBlock(0, content, 0)) {
-            return false;
+        if (stored.matchesBlock(0, content, 0)) {
+            context.volume().write(location.fileName(), location.position(), ByteBuffer.wrap(content));
+            return Outcome.REPAIRED;
         }
-        context.volume().write(location.fileName(), location.position(), ByteBuffer.wrap(content));
-        return true;
+        ByteBuffer storedContent = ByteBuffer.allocate(BLOCK_BYTES);
+        context.volume().readIfPresent(location.fileName(), location.position(), storedContent);
+        return Arrays.equals(content, storedContent.array()) ? Outcome.CHECKSUM_DAMAGED : Outcome.MISMATCHED;
     }
 
-    /** Returns null unless the layer reads the block at {@code location}. */
-    private Mapping.@Nullable Data findBlock(long readLayerId, BlockLocation location) {
+    /** Returns null unless {@code sources} read the block at {@code location}. */
+    private Mapping.@Nullable Data findBlock(List<BlockSource> sources, BlockLocation location) {
         long address = location.address();
-        return new MergeScan(context, group.getTree().listSources(Layers.EMPTY, readLayerId), address, address + 1)
+        return new MergeScan(context, sources, address, address + 1)
                 .advance(1, 1).data().stream()
                         .filter(data ->
                                 data.fileName().equals(location.fileName()) && data.position() == location.position())

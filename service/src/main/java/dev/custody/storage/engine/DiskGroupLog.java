@@ -66,6 +66,23 @@ final class DiskGroupLog implements GroupLog {
     /** {@code sequenceNumber} distinguishes an entry from an equal one that is appended after its truncation. */
     private record UnloggedEntry(long sequenceNumber, LogEntry entry) {}
 
+    private record LoadedEntries(List<EntryLocation> locations, List<LogEntry> entries) {}
+
+    /** Consecutive slots of an archive, none of which is ever overwritten. */
+    private record ArchiveSlots(String fileName, long firstIndex, List<EntryLocation> locations) {
+        @Nullable
+        EntryLocation findLocation(Archive archive, long index) {
+            return fileName.equals(archive.fileName()) && index >= firstIndex && index < firstIndex + locations.size()
+                    ? locations.get((int) (index - firstIndex))
+                    : null;
+        }
+    }
+
+    private interface EntrySource {
+        @Nullable
+        LogEntry findEntry(long index);
+    }
+
     private final StorageContext context;
     private final DiskGroupStore group;
     private final WriteAheadLog writeAheadLog;
@@ -86,6 +103,9 @@ final class DiskGroupLog implements GroupLog {
 
     /** The last archive as it was written. It is extended only if unchanged, never over slots of truncated entries. */
     private @Nullable Archive lastWrittenArchive;
+
+    /** Those of the unapplied entries that were read last, so that applying them needs no further read. */
+    private @Nullable ArchiveSlots archiveSlots;
 
     DiskGroupLog(StorageContext context, DiskGroupStore group, ShardServices shard, LogImage image) {
         this.context = context;
@@ -162,15 +182,12 @@ final class DiskGroupLog implements GroupLog {
 
     @Override
     public List<LogEntry> readEntries(long firstIndex, int maxBytes) {
-        List<LogEntry> entries = new ArrayList<>();
-        long byteCount = 0;
-        long index = firstIndex;
-        do {
-            LogEntry entry = readEntry(index++);
-            entries.add(entry);
-            byteCount += LogRecord.createForEntry(group.getGroupId(), entry).countBytes();
-        } while (index <= getLastIndex() && byteCount < maxBytes);
-        return entries;
+        return collectEntries(firstIndex, maxBytes, this::readEntry);
+    }
+
+    @Override
+    public List<LogEntry> readCachedEntries(long firstIndex, int maxBytes) {
+        return collectEntries(firstIndex, maxBytes, this::findCachedEntry);
     }
 
     @Override
@@ -179,16 +196,23 @@ final class DiskGroupLog implements GroupLog {
     }
 
     @Override
-    public void readArchivedEntries(
+    public void readEntriesInBackground(
             long firstIndex,
             int maxBytes,
             Consumer<List<LogEntry>> onEntries,
             Consumer<CorruptDataException> onDamage) {
-        // Applied entries are never truncated, so the result is still valid when it arrives.
-        Archive archive = requireNonNull(locations.findArchive(firstIndex)).truncateAfter(group.getAppliedIndex());
+        Archive archive = locations.findArchive(firstIndex);
+        List<EntryLocation> tail = archive == null ? listUncachedTail(firstIndex, maxBytes) : List.of();
         group.submitRead(
-                () -> archive.readEntries(context.volume(), group.getGroupId(), firstIndex, maxBytes),
-                onEntries,
+                () -> loadEntries(
+                        firstIndex,
+                        archive == null ? tail : archive.locateEntries(context.volume(), firstIndex, maxBytes)),
+                loaded -> {
+                    if (archive != null && firstIndex == group.getAppliedIndex() + 1) {
+                        archiveSlots = new ArchiveSlots(archive.fileName(), firstIndex, loaded.locations());
+                    }
+                    onEntries.accept(loaded.entries());
+                },
                 onDamage);
     }
 
@@ -242,9 +266,11 @@ final class DiskGroupLog implements GroupLog {
 
     EntryLocation locateEntry(long index) {
         Archive archive = locations.findArchive(index);
-        return archive == null
-                ? locations.getTailLocation(index)
-                : group.readStoredData(() -> archive.locateEntry(context.volume(), index));
+        if (archive == null) {
+            return locations.getTailLocation(index);
+        }
+        EntryLocation location = archiveSlots == null ? null : archiveSlots.findLocation(archive, index);
+        return location != null ? location : group.readStoredData(() -> archive.locateEntry(context.volume(), index));
     }
 
     /** Drops the cached copies of newly applied entries, whose blocks are read from the log's files from now on. */
@@ -346,16 +372,55 @@ final class DiskGroupLog implements GroupLog {
         }
     }
 
+    private List<LogEntry> collectEntries(long firstIndex, int maxBytes, EntrySource source) {
+        List<LogEntry> entries = new ArrayList<>();
+        long byteCount = 0;
+        long index = firstIndex;
+        do {
+            LogEntry entry = source.findEntry(index++);
+            if (entry == null) {
+                break;
+            }
+            entries.add(entry);
+            byteCount += LogRecord.createForEntry(group.getGroupId(), entry).countBytes();
+        } while (index <= getLastIndex() && byteCount < maxBytes);
+        return entries;
+    }
+
     private LogEntry readEntry(long index) {
+        LogEntry cached = findCachedEntry(index);
+        if (cached != null) {
+            return cached;
+        }
+        EntryLocation location = locateEntry(index);
+        return group.readStoredData(() -> location.readEntry(context.volume(), group.getGroupId(), index));
+    }
+
+    private @Nullable LogEntry findCachedEntry(long index) {
         UnloggedEntry unlogged = unloggedEntries.get(index);
         if (unlogged != null) {
             return unlogged.entry();
         }
-        EntryLocation location = locateEntry(index);
-        LogEntry cached = cache.findEntry(location);
-        return cached != null
-                ? cached
-                : group.readStoredData(() -> location.readEntry(context.volume(), group.getGroupId(), index));
+        return locations.findArchive(index) == null ? cache.findEntry(locations.getTailLocation(index)) : null;
+    }
+
+    private List<EntryLocation> listUncachedTail(long firstIndex, int maxBytes) {
+        List<EntryLocation> tail = new ArrayList<>();
+        long byteCount = 0;
+        long index = firstIndex;
+        do {
+            tail.add(locations.getTailLocation(index++));
+            byteCount += tail.getLast().length();
+        } while (index <= lastIndex && byteCount < maxBytes && findCachedEntry(index) == null);
+        return tail;
+    }
+
+    private LoadedEntries loadEntries(long firstIndex, List<EntryLocation> entryLocations) {
+        List<LogEntry> entries = new ArrayList<>();
+        for (EntryLocation location : entryLocations) {
+            entries.add(location.readEntry(context.volume(), group.getGroupId(), firstIndex + entries.size()));
+        }
+        return new LoadedEntries(entryLocations, entries);
     }
 
     private void removeEntriesAfter(long index) {

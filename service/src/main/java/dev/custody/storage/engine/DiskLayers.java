@@ -1,18 +1,17 @@
 package dev.custody.storage.engine;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
-import static dev.custody.model.Blocks.END_ADDRESS;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.storage.BlockingQueries;
+import dev.custody.storage.CacheMissException;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaHeader.LayerLink;
-import dev.custody.storage.file.CacheMissException;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.BlockReader;
 import dev.custody.storage.layer.BlockSource;
@@ -116,6 +115,23 @@ final class DiskLayers implements Layers {
         MergeScan scan = new MergeScan(context, tree.listSources(baseLayerId, layerId), startAddress, endAddress);
         return group.readStoredData(
                 () -> checkSlice(readSlice(scan.advance(maxBlockCount, maxBlockCount)), layerId, isLost));
+    }
+
+    @Override
+    public boolean containsLayer(long layerId) {
+        return tree.containsLayer(layerId);
+    }
+
+    @Override
+    public Layers withoutBlocking() {
+        return withContext(nonBlockingContext);
+    }
+
+    @Override
+    public ExtentSlice listChangedAddresses(Query query) {
+        BlockSource addresses = BlockSource.selectAddresses(tree.listSources(query.baseLayerId(), query.layerId()));
+        MergeScan scan = new MergeScan(context, List.of(addresses), query.startAddress(), query.endAddress());
+        return group.readStoredData(() -> listSlice(scan, query.maxExtentCount()));
     }
 
     @Override
@@ -342,9 +358,7 @@ final class DiskLayers implements Layers {
                             query.maxExtentCount())));
             if (query.baseLayerId() != EMPTY) {
                 contentByLayerId.computeIfAbsent(
-                        query.baseLayerId(),
-                        layerId -> captureSources(
-                                new Query(EMPTY, layerId, 0, END_ADDRESS, Integer.MAX_VALUE, Integer.MAX_VALUE)));
+                        query.baseLayerId(), layerId -> captureSources(Query.createUnlimited(EMPTY, layerId)));
             }
         }
 

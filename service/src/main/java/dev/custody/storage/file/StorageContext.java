@@ -1,6 +1,7 @@
 package dev.custody.storage.file;
 
 import dev.custody.runtime.EventLoop;
+import dev.custody.storage.CacheMissException;
 import dev.custody.storage.StorageOptions;
 import java.nio.ByteBuffer;
 

@@ -6,6 +6,7 @@ import dev.custody.storage.Layers;
 import dev.custody.storage.file.StorageContext;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A sorted set of writes. A layer is a list of sources in which the later one wins. */
 public sealed interface BlockSource permits Memtable, Run, Base, Reversal, Intersection {
@@ -38,6 +39,16 @@ public sealed interface BlockSource permits Memtable, Run, Base, Reversal, Inter
     /** Like {@link #selectContent}, but the gaps of {@code sources} remain gaps. */
     static BlockSource selectWrites(List<BlockSource> selection, List<BlockSource> sources) {
         return new Intersection(selection, sources);
+    }
+
+    /** Returns zeroes wherever {@code sources} have a write. It never reads what a {@link Reversal} restores. */
+    static BlockSource selectAddresses(List<BlockSource> sources) {
+        return new Reversal(
+                sources.stream()
+                        .flatMap(source ->
+                                source instanceof Reversal reversal ? reversal.changes().stream() : Stream.of(source))
+                        .toList(),
+                List.of());
     }
 
     /** Returns upper bounds for the merge of {@code sources}. */

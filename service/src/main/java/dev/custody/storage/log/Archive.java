@@ -2,7 +2,6 @@ package dev.custody.storage.log;
 
 import dev.custody.model.Stored;
 import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.LogEntry;
 import dev.custody.storage.file.Checksums;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.OutputFiles;
@@ -11,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,16 +99,15 @@ public record Archive(
                 : new EntryLocation(term, fileName, position, length);
     }
 
-    /** Returns at least one entry, and no more once {@code maxBytes} is reached. */
-    public List<LogEntry> readEntries(Volume volume, UUID groupId, long startIndex, int maxBytes) {
-        List<LogEntry> entries = new ArrayList<>();
+    /** Locates at least one entry, and no more once {@code maxBytes} is reached. */
+    public List<EntryLocation> locateEntries(Volume volume, long startIndex, int maxBytes) {
+        List<EntryLocation> locations = new ArrayList<>();
         long byteCount = 0;
         for (long index = startIndex; index <= lastIndex && byteCount < maxBytes; index++) {
-            EntryLocation location = locateEntry(volume, index);
-            entries.add(location.readEntry(volume, groupId, index));
-            byteCount += location.length();
+            locations.add(locateEntry(volume, index));
+            byteCount += locations.getLast().length();
         }
-        return entries;
+        return locations;
     }
 
     private BulkRecords getBulkRecords() {

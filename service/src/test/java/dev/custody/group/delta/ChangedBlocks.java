@@ -46,6 +46,21 @@ final class ChangedBlocks implements Layers {
     }
 
     @Override
+    public boolean containsLayer(long layerId) {
+        return true;
+    }
+
+    @Override
+    public Layers withoutBlocking() {
+        return this;
+    }
+
+    @Override
+    public ExtentSlice listChangedAddresses(Query query) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public BlockSlice readChanges(
             long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
         int sliceEndAddress = (int) Math.min(startAddress + maxBlockCount, blockCount);

@@ -34,10 +34,10 @@ class EqualChecksumsTest {
         fixture.write(ROOT, createBlock(2));
         BlockRepair repair = fixture.getGroup().startRepair(damageBase(ROOT));
 
-        assertThat(repair.findRequest().minAppliedIndex()).isEqualTo(2);
-        assertThat(repair.writeBlocks(createBlock(1), 1, 1)).isFalse();
-        assertThat(repair.writeBlocks(createBlock(3), 1, 3)).isFalse();
-        assertThat(repair.writeBlocks(createBlock(2), 1, 2)).isTrue();
+        assertThat(fixture.awaitRequest(repair).minAppliedIndex()).isEqualTo(2);
+        assertThat(fixture.writeBlocks(repair, createBlock(1), 1, 1)).isFalse();
+        assertThat(fixture.writeBlocks(repair, createBlock(3), 1, 3)).isFalse();
+        assertThat(fixture.writeBlocks(repair, createBlock(2), 1, 2)).isTrue();
         assertThat(fixture.read(ROOT, 0, 1).getBytes()).isEqualTo(createBlock(2).getBytes());
     }
 
@@ -46,11 +46,12 @@ class EqualChecksumsTest {
         fixture.write(ROOT, createBlock(1));
         fixture.createLayer(HEAD, ROOT);
         BlockRepair repair = fixture.getGroup().startRepair(damageBase(HEAD));
-        repair.findRequest();
+        fixture.awaitRequest(repair);
 
         fixture.write(HEAD, createBlock(2));
 
-        assertThat(repair.writeBlocks(createBlock(2), 1, fixture.getGroup().getAppliedIndex()))
+        assertThat(fixture.writeBlocks(
+                        repair, createBlock(2), 1, fixture.getGroup().getAppliedIndex()))
                 .isFalse();
         assertThrows(CorruptDataException.class, () -> fixture.read(ROOT, 0, 1));
     }
@@ -59,11 +60,11 @@ class EqualChecksumsTest {
     void keepsNewerVersionThatWasFoldedToDamagedLocation() {
         fixture.write(ROOT, createBlock(1));
         BlockRepair repair = fixture.getGroup().startRepair(damageBase(ROOT));
-        repair.findRequest();
+        fixture.awaitRequest(repair);
         fixture.write(ROOT, createBlock(2));
         fixture.finishBackgroundWork();
 
-        repair.writeBlocks(createBlock(1), 1, 1);
+        fixture.writeBlocks(repair, createBlock(1), 1, 1);
 
         assertThat(fixture.read(ROOT, 0, 1).getBytes()).isEqualTo(createBlock(2).getBytes());
     }

@@ -48,7 +48,8 @@ class LogRetentionTest {
         while (fixture.getLog().isArchived(entries.size() + 1)) {
             var result = new CompletableFuture<List<LogEntry>>();
             fixture.getLog()
-                    .readArchivedEntries(entries.size() + 1, 10_000, result::complete, result::completeExceptionally);
+                    .readEntriesInBackground(
+                            entries.size() + 1, 10_000, result::complete, result::completeExceptionally);
             assertThat(result).isNotDone();
             fixture.scheduler.runUntil("the read", result::isDone, Duration.ofSeconds(1));
             assertThat(result.join()).hasSizeBetween(1, 3);

@@ -136,10 +136,30 @@ public final class StoreFixture {
     /** Offers {@code blocks} as those of a replica at the same applied index, and returns whether the damage has ended. */
     boolean repairBlocks(CorruptDataException damage, BlockBatch blocks) {
         BlockRepair repair = getGroup().startRepair(damage);
-        repair.writeBlocks(
-                blocks, repair.findRequest().range().endAddress(), getGroup().getAppliedIndex());
+        writeBlocks(
+                repair,
+                blocks,
+                awaitRequest(repair).range().endAddress(),
+                getGroup().getAppliedIndex());
         repair.close();
-        return repair.findRequest() == null;
+        return awaitRequest(repair) == null;
+    }
+
+    BlockRepair.Request awaitRequest(BlockRepair repair) {
+        BlockRepair.Request request = repair.findRequest(() -> {});
+        while (repair.isBusy()) {
+            scheduler.runUntil("the search for a layer", () -> !repair.isBusy(), Duration.ofSeconds(10));
+            request = repair.findRequest(() -> {});
+        }
+        return request;
+    }
+
+    /** Returns whether the request's first block was repaired. */
+    boolean writeBlocks(BlockRepair repair, BlockBatch blocks, long endAddress, long sourceAppliedIndex) {
+        var outcome = new CompletableFuture<BlockRepair.Outcome>();
+        repair.writeBlocks(blocks, endAddress, sourceAppliedIndex, outcome::complete);
+        scheduler.runUntil("the repair's write", outcome::isDone, Duration.ofSeconds(10));
+        return outcome.join() == BlockRepair.Outcome.REPAIRED;
     }
 
     ReplicaChunk readChunk(ReplicaExport export, int maxBlockCount) {
