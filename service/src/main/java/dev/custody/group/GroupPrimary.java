@@ -156,6 +156,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     void handleMirrorMessage(String peerNode, MirrorMessage message) {
         markBusy();
         mirror.handleMessage(peerNode, message, backups::answerQuestion);
+        resyncs.recordProtection();
     }
 
     boolean holdsLease() {

@@ -41,8 +41,8 @@ public final class ResyncRequests {
         this.resyncDataBytes = resyncDataBytes;
     }
 
-    /** Notices protection that ends again before the job's next poll, and removes an ended resync's priority. */
-    public void advance() {
+    /** Notices protection that ends again before the job's next poll. Call it after each of the peer's reports too. */
+    public void recordProtection() {
         String requestId = context.getCommitted().getResync().findRequestId();
         if (requestId != null && computeReprotection(requestId) == Reprotection.PROTECTED) {
             if (!requestId.equals(protectedRequestId)) {
@@ -51,6 +51,12 @@ public final class ResyncRequests {
             }
             protectedRequestId = requestId;
         }
+    }
+
+    /** Also removes an ended resync's priority. */
+    public void advance() {
+        recordProtection();
+        String requestId = context.getCommitted().getResync().findRequestId();
         GroupState state = context.getProposed();
         if (requestId != null
                 && state.getResync().findPriority() != null
