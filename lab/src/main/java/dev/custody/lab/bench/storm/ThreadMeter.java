@@ -60,7 +60,7 @@ final class ThreadMeter {
     }
 
     private static ThreadTimes readThreadTimes(String region, Path directory) throws IOException {
-        String name = Files.readString(directory.resolve("comm")).strip().replaceAll("[-#]\\d+", "");
+        String name = Files.readString(directory.resolve("comm")).strip().replaceAll("[-#:\\d]+$", "");
         String[] fields = Files.readString(directory.resolve("schedstat")).split(" ", -1);
         return new ThreadTimes(region + "/" + name, Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     }
