@@ -28,7 +28,7 @@ exec_custody() {
     *" node run "*)
       jvm_options+=("@$(dirname "${BASH_SOURCE[0]}")/node.options")
       ;;
-    *" bench "* | *" demo "* | *" backup export "*)
+    *" bench "* | *" demo "* | *" backup export "* | *" backup import "*)
       # These move data, and need the optimizing compiler for its SHA-256 and array intrinsics.
       jvm_options+=("-Dcustody.launcher=$(readlink -f "$0")")
       ;;

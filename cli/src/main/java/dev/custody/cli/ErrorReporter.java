@@ -72,7 +72,7 @@ public final class ErrorReporter {
     }
 
     /** Messages quote their input, which must not reach the terminal as an escape sequence or stay invisible. */
-    private static String escapeControlCharacters(String message) {
+    public static String escapeControlCharacters(String message) {
         return CONTROL_CHARACTER
                 .matcher(message)
                 .replaceAll(match -> Matcher.quoteReplacement(

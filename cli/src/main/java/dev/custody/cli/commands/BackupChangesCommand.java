@@ -2,6 +2,7 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.BackupChanges;
 import dev.custody.api.model.BackupView;
+import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.BackupInspector;
@@ -12,18 +13,14 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "changes", description = "List the ranges of a backup that were written since its fork.")
-final class BackupChangesCommand extends ClusterCommand {
+@Command(name = "changes", description = "List the ranges or the files of a backup that were written since its fork.")
+final class BackupChangesCommand extends BackupReadCommand {
     /** Unless {@code exact}, the list also holds ranges that the backup has not changed. */
     record Document(String id, boolean exact, List<Disk> disks) {}
 
     record Disk(String name, long changedBytes, List<BackupChanges.Range> ranges) {}
-
-    @Mixin
-    private BackupReference reference;
 
     @Option(
             names = "--since",
@@ -31,13 +28,38 @@ final class BackupChangesCommand extends ClusterCommand {
             description = "Compare with this backup of the same group, and not with the fork.")
     private @Nullable String sinceId;
 
+    @Option(
+            names = "--files",
+            description =
+                    "Name the added, modified and deleted files on ext4, XFS and NTFS, for any number of backups.")
+    private boolean listsFiles;
+
     @Override
     int runCommand(ClusterClient cluster) {
-        List<BackupView> copies = BackupInspector.listCopies(reference.restrictClient(cluster), reference.id, sinceId);
+        if (!selectionOptions.isSingleId() && (!listsFiles || sinceId != null)) {
+            throw new CommandException(
+                    ExitCode.USAGE, "give a single backup ID, or --files without --since for a selection");
+        }
+        return listsFiles ? listFiles(cluster) : listRanges(cluster, selectionOptions.ids.getFirst());
+    }
+
+    private int listFiles(ClusterClient cluster) {
+        var report = new ChangedFilesReport(cluster, sinceId);
+        if (sinceId != null) {
+            List<BackupView> copies = BackupInspector.listCopies(
+                    regionFilter.restrictClient(cluster), selectionOptions.ids.getFirst(), sinceId);
+            return report.printReport(runReaders(copies.subList(0, 1), report), true, output);
+        }
+        BackupListing listing = listSelectedBackups(cluster);
+        return report.printReport(runReaders(chooseCopiesWithForks(listing), report), listing.isComplete(), output);
+    }
+
+    private int listRanges(ClusterClient cluster, String backupId) {
+        List<BackupView> copies = BackupInspector.listCopies(regionFilter.restrictClient(cluster), backupId, sinceId);
         BackupView backup = sinceId != null
                 ? copies.getFirst()
                 : Collections.min(copies, Comparator.comparing(BackupView::changeList));
-        BackupInspector inspector = new BackupInspector(cluster.getRegion(backup.storedIn()), reference.id);
+        BackupInspector inspector = new BackupInspector(cluster.getRegion(backup.storedIn()), backupId);
         List<Disk> disks = backup.spec().listDisks().stream()
                 .map(disk -> describeDisk(disk.name(), inspector.listChanges(disk, sinceId)))
                 .toList();
@@ -50,7 +72,7 @@ final class BackupChangesCommand extends ClusterCommand {
                                     ? "also holds ranges that the other side wrote"
                                     : "covers the whole disks"));
         }
-        output.printResult(new Document(reference.id, isExact, disks), () -> formatRanges(disks));
+        output.printResult(new Document(backupId, isExact, disks), () -> formatRanges(disks));
         return ExitCode.DONE;
     }
 

@@ -16,11 +16,15 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.IncompleteException;
 import dev.custody.model.Outcome;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.function.LongConsumer;
 import picocli.CommandLine.Mixin;
 
@@ -56,6 +60,18 @@ abstract class BackupReadCommand extends ClusterCommand {
         return listing;
     }
 
+    /** Returns one copy of each backup, with a fork if any has one. A backup that no split has made is selected only by its ID. */
+    final List<BackupView> chooseCopiesWithForks(BackupListing listing) {
+        Comparator<BackupView> forkFirst = Comparator.comparing(copy -> copy.forkId() == null);
+        Map<String, BackupView> copiesById = new LinkedHashMap<>();
+        listing.backups().stream()
+                .filter(copy -> copy.cause().isSideOfSplit() || selectionOptions.ids.contains(copy.id()))
+                .forEach(copy -> copiesById.merge(
+                        copy.id(), copy, BinaryOperator.minBy(forkFirst.thenComparing(BackupView.PREFERRED_FIRST))));
+        selectionOptions.checkMatches(copiesById.keySet(), listing.source());
+        return List.copyOf(copiesById.values());
+    }
+
     int getConcurrency() {
         return CONCURRENT_READ_COUNT;
     }
@@ -79,7 +95,7 @@ abstract class BackupReadCommand extends ClusterCommand {
         return exitCode == ExitCode.DONE && !isComplete ? ExitCode.INCOMPLETE : exitCode;
     }
 
-    private List<Result> runReaders(List<BackupView> backups, Reader reader) {
+    final List<Result> runReaders(List<BackupView> backups, Reader reader) {
         BatchProgress progress = new BatchProgress(new ProgressPrinter(output), backups.size());
         List<Callable<Result>> tasks = backups.stream()
                 .<Callable<Result>>map(backup -> () -> runReader(backup, reader, progress))

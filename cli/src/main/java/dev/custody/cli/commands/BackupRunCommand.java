@@ -9,12 +9,8 @@ import dev.custody.cli.client.ComparisonExports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -62,7 +58,7 @@ final class BackupRunCommand extends BackupReadCommand {
                     "--parallel: %d is outside the range 1 to %d".formatted(concurrency, MAX_CONCURRENCY));
         }
         BackupListing listing = listSelectedBackups(cluster);
-        List<BackupView> backups = chooseCopies(listing);
+        List<BackupView> backups = chooseCopiesWithForks(listing);
         var runner = BackupProcessRunner.openDirectory(
                 outputDirectory != null ? outputDirectory : Files.createTempDirectory(Path.of(""), "backup-run-"),
                 command);
@@ -95,17 +91,5 @@ final class BackupRunCommand extends BackupReadCommand {
         }
         ids.subList(ids.size() - command.size(), ids.size()).clear();
         return command;
-    }
-
-    /** Returns one copy of each backup, with a fork if any has one. A backup that no split has made is selected only by its ID. */
-    private List<BackupView> chooseCopies(BackupListing listing) {
-        Comparator<BackupView> forkFirst = Comparator.comparing(copy -> copy.forkId() == null);
-        Map<String, BackupView> copiesById = new LinkedHashMap<>();
-        listing.backups().stream()
-                .filter(copy -> copy.cause().isSideOfSplit() || selectionOptions.ids.contains(copy.id()))
-                .forEach(copy -> copiesById.merge(
-                        copy.id(), copy, BinaryOperator.minBy(forkFirst.thenComparing(BackupView.PREFERRED_FIRST))));
-        selectionOptions.checkMatches(copiesById.keySet(), listing.source());
-        return List.copyOf(copiesById.values());
     }
 }

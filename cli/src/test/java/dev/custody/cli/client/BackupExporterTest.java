@@ -213,7 +213,7 @@ class BackupExporterTest {
     }
 
     private static int parseOffset(FakeNode.Request request) {
-        return Integer.parseInt(request.query().substring("skip_lost=true&offset=".length()));
+        return Integer.parseInt(request.query().replaceFirst("^offset=(\\d+)&skip_lost=true$", "$1"));
     }
 
     private static String formatContentPath(String diskName) {

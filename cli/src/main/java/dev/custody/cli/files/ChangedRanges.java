@@ -1,0 +1,31 @@
+package dev.custody.cli.files;
+
+import dev.custody.api.model.BackupChanges.Range;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** A disk's changed ranges, which are sorted and disjoint. */
+record ChangedRanges(List<Range> ranges) {
+    List<Range> listWithin(long offset, long length) {
+        int searchResult =
+                Collections.binarySearch(ranges, new Range(offset, 0), Comparator.comparingLong(Range::offsetBytes));
+        List<Range> parts = new ArrayList<>();
+        for (int index = searchResult >= 0 ? searchResult : Math.max(0, -searchResult - 2);
+                index < ranges.size() && ranges.get(index).offsetBytes() < offset + length;
+                index++) {
+            Range range = ranges.get(index);
+            long startOffset = Math.max(offset, range.offsetBytes());
+            long endOffset = Math.min(offset + length, range.offsetBytes() + range.lengthBytes());
+            if (startOffset < endOffset) {
+                parts.add(new Range(startOffset, endOffset - startOffset));
+            }
+        }
+        return parts;
+    }
+
+    long countBytesWithin(long offset, long length) {
+        return listWithin(offset, length).stream().mapToLong(Range::lengthBytes).sum();
+    }
+}
