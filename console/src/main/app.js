@@ -63,9 +63,14 @@ export function App({ session }) {
       { class: 'top-bar' },
       h('span', { class: 'brand' }, h('img', { src: '/console/icon.svg', alt: '' }), 'Custody'),
       h('nav', { 'aria-label': 'Sections' }, links),
-      h('span', { class: 'muted' }, `${session.caller.name} · ${session.caller.role}`),
+      h('span', { class: 'muted' }, formatCaller(session.caller)),
       h('button', { onClick: closeSession }, 'Sign out'),
     ),
     h((route.id && section.itemPage) || section.page, { key: route.navigationCount, session, fleet, choices, route }),
   );
+}
+
+/** @param {{name: string, role: string, groups: string[]}} caller */
+function formatCaller({ name, role, groups }) {
+  return `${name} · ${role}${groups.includes('*') ? '' : ` of ${groups.join(', ')}`}`;
 }

@@ -1,4 +1,5 @@
 package dev.custody.api;
+import dev.custody.security.GroupPatterns;
 
 import static java.util.Objects.requireNonNull;
 
@@ -149,7 +150,8 @@ public final class ApiServer implements AutoCloseable {
             runHandler(route, context);
         } else {
             checkAccess(role, context);
-            memory.runRequest(context, _ -> runHandler(route, context));
+            GroupPatterns groups = new ApiCall(context).getCaller().groups();
+memory.runRequest(context, _ -> CallerScope.runRequest(groups, route, context, _ -> runHandler(route, context)));
         }
     }
 
@@ -200,7 +202,7 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private static CallerView describeCaller(ApiCall call) {
-        return new CallerView(call.getCaller().name(), call.getCaller().role());
+        return new CallerView(call.getCaller().name(), call.getCaller().role(), call.getCaller().groups().patterns());
     }
 
     private static void serveOpenApi(Context context) {

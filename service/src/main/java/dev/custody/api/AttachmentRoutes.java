@@ -17,6 +17,7 @@ record AttachmentRoutes(Region region, AttachmentLister lister) {
 
     private AttachmentList listAttachments(ApiCall call) {
         String groupName = call.findQueryParameter("group");
+        CallerScope.checkGroup(groupName);
         if (groupName != null
                 && region.findPlacement(ApiException.validateInput(() -> Names.checkName("group", groupName)))
                         == null) {
@@ -27,7 +28,7 @@ record AttachmentRoutes(Region region, AttachmentLister lister) {
         RegionAttachments attachments = lister.listAttachments(groupName).join();
         return new AttachmentList(
                 region.getName(),
-                attachments.entries().stream().map(this::describeEntry).toList(),
+                attachments.entries().stream().filter(entry -> CallerScope.allowsGroup(entry.client().groupName())).map(this::describeEntry).toList(),
                 attachments.unreachableNodes());
     }
 

@@ -55,12 +55,18 @@ record AuditRoutes(Region region, AuditTrail trail) {
         String requestId = call.findQueryParameter("request_id");
         long sinceMillis = call.getInteger("since_millis", 0, UNBOUNDED);
         long untilMillis = call.getInteger("until_millis", UNBOUNDED, UNBOUNDED);
-        return event -> matchesValue(group, event.group())
+        String callerName = call.getCaller().name();
+return event -> isVisible(event, callerName) && matchesValue(group, event.group())
                 && matchesValue(actor, event.actor())
                 && matchesValue(action, event.action())
                 && matchesValue(requestId, event.requestId())
                 && event.timeMillis() >= sinceMillis
                 && event.timeMillis() < untilMillis;
+    }
+
+    /** A request's event can name any group, so a limited token sees only its own. */
+    private static boolean isVisible(AuditEvent event, String callerName) {
+        return event.group() != null ? CallerScope.allowsGroup(event.group()) : CallerScope.getGroups().allowsAllGroups() || event.actor().equals(callerName);
     }
 
     private static boolean matchesValue(@Nullable String expected, @Nullable String actual) {

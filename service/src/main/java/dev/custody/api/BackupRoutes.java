@@ -83,6 +83,7 @@ final class BackupRoutes {
 
     private BackupView getBackup(String backupId) {
         String groupName = Names.findGroupOfBackup(backupId);
+        CallerScope.checkGroup(groupName);
         if (groupName == null || region.findPlacement(groupName) == null) {
             throw createUnknownBackupError(backupId);
         }

@@ -52,6 +52,7 @@ final class GroupCalls {
     }
 
     <R extends GroupReply> CompletableFuture<R> startCall(String groupName, GroupRequest<R> request, Duration timeout) {
+        CallerScope.checkGroup(groupName);
         return groupClient.call(Names.deriveGroupId(groupName), request, timeout);
     }
 

@@ -56,6 +56,7 @@ final class GroupFileApplier {
     /** Each group refuses its spec if it has changed since the state that was read before {@code checkNotSuperseded}. */
     ApplyResult applyFile(GroupFile file, boolean dryRun, boolean force, ApiCall call) {
         Map<String, ValidGroup> groups = validateFile(file);
+        groups.keySet().forEach(CallerScope::checkGroup);
         ChangeScope scope = ChangeScope.createForApply(groups.keySet());
         call.beginChange(scope);
         Set<String> placedNames = groups.keySet().stream()

@@ -158,7 +158,7 @@ final class GroupFinder {
         Set<String> drillNames = selection.names().stream()
                 .map(name -> Names.isDrillName(name) ? name : Names.formatDrillName(name))
                 .collect(Collectors.toSet());
-        List<Placement> placements = region.listPlacements().stream()
+        List<Placement> placements = CallerScope.listPlacements(region).stream()
                 .filter(placement -> drillNames.isEmpty()
                         ? Names.isDrillName(placement.groupName())
                         : drillNames.contains(placement.groupName()))
@@ -208,7 +208,7 @@ final class GroupFinder {
             GroupSelection selection, boolean ignoreMissing, StatusQuery query, Predicate<FoundGroup> exists) {
         checkSelection(selection);
         List<Placement> placements = selection.names().isEmpty()
-                ? region.listPlacements().stream()
+                ? CallerScope.listPlacements(region).stream()
                         .filter(placement -> !Names.isDrillName(placement.groupName()))
                         .toList()
                 : new TreeSet<>(selection.names())
@@ -276,6 +276,7 @@ final class GroupFinder {
                     .formatted(selection.names().size(), GroupFileValidator.MAX_GROUP_COUNT));
         }
         selection.names().forEach(name -> ApiException.validateInput(() -> Names.checkName("group", name)));
+        selection.names().forEach(CallerScope::checkGroup);
         selection
                 .selector()
                 .forEach((key, value) -> ApiCall.checkPresent("the value of selector key \"" + key + "\"", value));

@@ -1,4 +1,5 @@
 package dev.custody.api;
+import dev.custody.security.GroupPatterns;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -64,6 +65,7 @@ final class JobRequests {
                     "force applies only to actions takeover, failover, restore_in_place, restore_as_group and start_drill");
         }
         checkTarget(request);
+        CallerScope.checkGroup(request.target().newGroup());
         if (request.groups() == null && (request.confirmedGroups() != null || request.peerEpochs() != null)) {
             throw ApiException.createInvalidRequest("confirmed_groups and peer_epochs apply only together with groups");
         }
@@ -137,7 +139,14 @@ final class JobRequests {
     }
 
     static JobParameters deriveParameters(JobRequest request) {
-        return new JobParameters(request.action(), request.force(), digestSelection(request), request.target());
+        BackupSelection backups = request.backups();
+        GroupSelection groups = backups != null ? backups.selectGroups() : request.groups();
+        GroupPatterns scope = CallerScope.getGroups();
+        // Without names, tokens with other groups select other groups, so neither may join the other's job.
+        String digest = groups == null || !groups.names().isEmpty() || scope.allowsAllGroups()
+                ? digestSelection(request)
+                : digestValues(List.of(digestSelection(request), new TreeSet<>(scope.patterns())));
+        return new JobParameters(request.action(), request.force(), digest, request.target());
     }
 
     private static void checkBackups(JobRequest request, BackupSelection backups) {

@@ -1,4 +1,5 @@
 package dev.custody.api;
+import dev.custody.security.Caller;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -41,6 +42,7 @@ final class JobRoutes {
     private static final int MAX_WAIT_SECONDS = 60;
     private static final int DEFAULT_LIST_LIMIT = 100;
     private static final int MAX_LIST_LIMIT = 10_000;
+    private static final int MIN_SEARCHED_JOB_COUNT = 500;
     private static final int MAX_CACHED_GROUP_COUNT = 200_000;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -61,7 +63,7 @@ final class JobRoutes {
             .expireAfterWrite(Duration.ofSeconds(30))
             .build();
 
-    private record Submission(JobRequest request, String operator) {}
+    private record Submission(JobRequest request, Caller caller) {}
 
     JobRoutes(Region region, GroupFinder finder, GroupCalls calls, JobStore store, Duration maxHoldDuration) {
         this.maxHoldDuration = maxHoldDuration;
@@ -93,11 +95,11 @@ final class JobRoutes {
         JobRequests.checkRequest(request);
         JobRequests.checkHoldEnd(request.action(), request.target(), maxHoldDuration, System.currentTimeMillis());
         JobParameters parameters = JobRequests.deriveParameters(request);
-        var submission = new Submission(request, call.getCaller().name());
+        var submission = new Submission(request, call.getCaller());
         Supplier<JobDefinition> resolveDefinition = () -> new JobDefinition(
                 request.requestId(),
                 parameters,
-                submission.operator(),
+                submission.caller().name(),
                 System.currentTimeMillis(),
                 request.dryRun() ? resolveGroups(request) : resolveGroupsOnce(submission),
                 request.plan() == null ? null : request.plan().size());
@@ -250,13 +252,16 @@ final class JobRoutes {
                     "region %s has no job with request ID \"%s\"; see `custody job list`"
                             .formatted(region.getName(), requestId));
         }
+        CallerScope.checkJob(job.definition());
         return job;
     }
 
     private JobList listJobs(int limit) {
-        List<Job> jobs = store.listNewestJobs(limit).stream()
+        List<Job> jobs = store.listNewestJobs(CallerScope.getGroups().allowsAllGroups() ? limit : Math.max(limit, MIN_SEARCHED_JOB_COUNT)).stream()
                 .map(store::findJob)
                 .filter(Objects::nonNull)
+                .filter(job -> CallerScope.allowsJob(job.definition()))
+                .limit(limit)
                 .toList();
         return new JobList(
                 region.getName(),

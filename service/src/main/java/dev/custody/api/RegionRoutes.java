@@ -199,7 +199,7 @@ final class RegionRoutes {
                         .map(NodeList.NodeView::name)
                         .toList(),
                 listKeptCopies(),
-                nodeList.ensemble().hasQuorum() ? maintenance.describeBlockedDrains() : Map.of(),
+                nodeList.ensemble().hasQuorum() && CallerScope.getGroups().allowsAllGroups() ? maintenance.describeBlockedDrains() : Map.of(),
                 (int) statuses.stream()
                         .filter(GroupReply.Status::splitBrainRisk)
                         .count(),
@@ -252,7 +252,7 @@ final class RegionRoutes {
 
     private Map<String, List<String>> listKeptCopies() {
         Map<String, List<String>> groupNamesByNode = new TreeMap<>();
-        for (Placement placement : region.listPlacements()) {
+        for (Placement placement : CallerScope.listPlacements(region)) {
             for (String holderName : placement.recovery().keptTerms().keySet()) {
                 groupNamesByNode
                         .computeIfAbsent(holderName, _ -> new ArrayList<>())
@@ -301,7 +301,7 @@ final class RegionRoutes {
                 region.listNodes().stream()
                         .map(node -> describeNode(node, ensemble))
                         .toList(),
-                addRepairs(monitor.listMissingReplicas()));
+                addRepairs(monitor.listMissingReplicas().stream().filter(entry -> CallerScope.allowsGroup(entry.group())).toList()));
     }
 
     /** Only a running node can be under repair. */

@@ -1,4 +1,5 @@
 package dev.custody.security;
+import java.util.Objects;
 
 import java.nio.file.Path;
 import java.time.Instant;
@@ -30,7 +31,7 @@ public final class AccessTokens {
                 TokenFile.digestToken(authorization.substring(SCHEME.length()).strip());
         return source.get().tokens().stream()
                 .filter(entry -> entry.sha256().equals(digest) && !entry.isExpired(Instant.now()))
-                .map(entry -> new Caller(entry.name(), entry.role()))
+                .map(entry -> new Caller(entry.name(), entry.role(), Objects.requireNonNullElse(entry.groups(), GroupPatterns.ALL)))
                 .findFirst()
                 .orElse(null);
     }

@@ -1,4 +1,4 @@
 package dev.custody.security;
 
 /** The holder of a valid API token. */
-public record Caller(String name, Role role) {}
+public record Caller(String name, Role role, GroupPatterns groups) {}

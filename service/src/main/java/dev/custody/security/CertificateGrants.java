@@ -25,9 +25,7 @@ public record CertificateGrants(List<String> nodeRegions, List<String> groupPatt
     }
 
     static CertificateGrants createForNbdClient(List<String> groupPatterns) {
-        groupPatterns.stream()
-                .filter(pattern -> !pattern.equals("*"))
-                .forEach(pattern -> Names.checkName("group", pattern.endsWith("*") ? getPrefix(pattern) : pattern));
+        new GroupPatterns(groupPatterns).checkPatterns();
         return new CertificateGrants(List.of(), List.copyOf(groupPatterns));
     }
 
@@ -41,9 +39,7 @@ public record CertificateGrants(List<String> nodeRegions, List<String> groupPatt
     }
 
     public boolean allowsGroup(String groupName) {
-        return groupPatterns.stream()
-                .anyMatch(pattern ->
-                        pattern.endsWith("*") ? groupName.startsWith(getPrefix(pattern)) : groupName.equals(pattern));
+        return new GroupPatterns(groupPatterns).allowsGroup(groupName);
     }
 
     List<String> listUris() {
@@ -51,10 +47,6 @@ public record CertificateGrants(List<String> nodeRegions, List<String> groupPatt
                         nodeRegions.stream().map(NODE_PREFIX::concat),
                         groupPatterns.stream().map(GROUP_PREFIX::concat))
                 .toList();
-    }
-
-    private static String getPrefix(String pattern) {
-        return pattern.substring(0, pattern.length() - 1);
     }
 
     private static List<String> listSuffixes(List<String> uris, String prefix) {

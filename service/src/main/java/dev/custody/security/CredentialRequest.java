@@ -1,4 +1,5 @@
 package dev.custody.security;
+import org.jspecify.annotations.Nullable;
 
 import dev.custody.model.Addresses;
 import dev.custody.model.Names;
@@ -23,15 +24,21 @@ public sealed interface CredentialRequest {
     record NbdClient(String name, List<String> groupPatterns) implements CredentialRequest {
         public NbdClient {
             Names.checkName("NBD client", name);
-            if (CertificateGrants.createForNbdClient(groupPatterns).listUris().isEmpty()) {
-                throw new IllegalArgumentException("NBD client %s needs at least one group".formatted(name));
-            }
+            new GroupPatterns(groupPatterns).checkPatterns();
         }
     }
 
-    record Token(String name, Role role) implements CredentialRequest {
+    /** Null {@code groups} allow all. */
+    record Token(String name, Role role, @Nullable GroupPatterns groups) implements CredentialRequest {
+        public Token(String name, Role role) {
+            this(name, role, null);
+        }
+
         public Token {
             Names.checkName("token", name);
+            if (groups != null) {
+                groups.checkPatterns();
+            }
         }
     }
 }

@@ -23,10 +23,14 @@ public record TokenFile(List<Entry> tokens) {
      * One token. Several may have the same name, so that a token can be replaced without a gap.
      *
      * @param expires an RFC 3339 time
+     * @param groups null for all groups
      */
     public record Entry(
-            String name, Role role, String sha256, @Nullable String expires) {
+            String name, Role role, String sha256, @Nullable String expires, @Nullable GroupPatterns groups) {
         public Entry {
+ if (groups != null) {
+ groups.checkPatterns();
+}
             Names.checkName("token", name);
             sha256 = sha256.strip().toLowerCase(Locale.ROOT);
             // The message omits the value, which may be the token itself.

@@ -1,4 +1,5 @@
 package dev.custody.security;
+import java.util.Objects;
 
 import dev.custody.config.TextFiles;
 import dev.custody.config.YamlFiles;
@@ -36,14 +37,14 @@ public final class TokenIssuer {
     public void addToken(CredentialRequest.Token request) {
         for (TokenFile.Entry entry : entries) {
             if (entry.name().equals(request.name())) {
-                checkSameRole(entry, request);
+                checkSameRights(entry, request);
                 return;
             }
         }
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = TOKEN_PREFIX + HexFormat.of().formatHex(secret);
-        var entry = new TokenFile.Entry(request.name(), request.role(), TokenFile.digestToken(token), null);
+        var entry = new TokenFile.Entry(request.name(), request.role(), TokenFile.digestToken(token), null, request.groups());
         entries.add(entry);
         newEntries.add(entry);
         newTokens.add(token);
@@ -63,7 +64,10 @@ public final class TokenIssuer {
         return files;
     }
 
-    private void checkSameRole(TokenFile.Entry entry, CredentialRequest.Token request) {
+    private void checkSameRights(TokenFile.Entry entry, CredentialRequest.Token request) {
+        if (!Objects.equals(entry.groups(), request.groups())) {
+            throw new IllegalArgumentException("token %s already has other groups; choose another name, or edit %s".formatted(entry.name(), listFile));
+        }
         if (entry.role() != request.role()) {
             throw new IllegalArgumentException("token %s already has the role %s; choose another name, or edit %s"
                     .formatted(entry.name(), entry.role().name().toLowerCase(Locale.ROOT), listFile));

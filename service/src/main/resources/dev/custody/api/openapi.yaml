@@ -655,6 +655,7 @@ components:
       properties:
         name: {type: string}
         role: {type: string, enum: [viewer, operator]}
+        groups: {type: array, items: {type: string}, description: 'The names, or prefixes followed by *, of the groups that it allows'}
     ApiError.Code:
       type: string
       enum: [invalid_request, unauthorized, forbidden, not_found, unknown_group, empty_selection, unknown_job, expired_job,

@@ -1,4 +1,5 @@
 package dev.custody.api;
+import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -73,9 +74,9 @@ class AccessControlTest {
 
     @Test
     void tellsCallerItsNameAndRole() {
-        assertThat(api.get("/v1/caller", CallerView.class)).isEqualTo(new CallerView("alice", Role.OPERATOR));
+        assertThat(api.get("/v1/caller", CallerView.class)).isEqualTo(new CallerView("alice", Role.OPERATOR, List.of("*")));
         api.authorization = "Bearer " + ApiFixture.VIEWER_TOKEN;
-        assertThat(api.get("/v1/caller", CallerView.class)).isEqualTo(new CallerView("dashboard", Role.VIEWER));
+        assertThat(api.get("/v1/caller", CallerView.class)).isEqualTo(new CallerView("dashboard", Role.VIEWER, List.of("*")));
     }
 
     private void expectError(Route route, ApiError.Code expectedCode) {

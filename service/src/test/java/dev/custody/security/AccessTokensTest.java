@@ -28,7 +28,7 @@ class AccessTokensTest {
     @Test
     void followsValidChangesOfTheFile() throws IOException {
         AccessTokens tokens = AccessTokens.load(writeFile("\uFEFFtokens:\r\n\r\n- " + ENTRY + "\r\n"), reloader);
-        assertThat(tokens.findCaller("Bearer abc")).isEqualTo(new Caller("alice", Role.OPERATOR));
+        assertThat(tokens.findCaller("Bearer abc")).isEqualTo(new Caller("alice", Role.OPERATOR, GroupPatterns.ALL));
         assertThat(tokens.findCaller("Bearer " + DIGEST)).isNull();
 
         writeFile("tokens: [");

@@ -65,7 +65,7 @@ class CredentialDirectoryTest {
         assertThat(readClientCertificate().getIssuerX500Principal()).isEqualTo(before.getIssuerX500Principal());
         assertThat(AccessTokens.load(directory.getTokenListFile(), new FileReloader())
                         .findCaller("Bearer " + token))
-                .isEqualTo(new Caller("alice", Role.OPERATOR));
+                .isEqualTo(new Caller("alice", Role.OPERATOR, GroupPatterns.ALL));
     }
 
     @Test

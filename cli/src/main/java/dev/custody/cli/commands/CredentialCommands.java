@@ -1,4 +1,5 @@
 package dev.custody.cli.commands;
+import dev.custody.security.GroupPatterns;
 
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
@@ -71,6 +72,7 @@ final class CredentialCommands {
     static final class RequestOptions {
         private static final String NODE_SYNTAX = "REGION/NAME=HOST[,HOST]";
         private static final String CLIENT_SYNTAX = "NAME=GROUP[,GROUP]";
+        private static final String TOKEN_SYNTAX = "NAME[=GROUP[,GROUP]]";
         private static final Pattern NODE = Pattern.compile("([^/=]+)/([^=]+)=(.+)");
         private static final Pattern CLIENT = Pattern.compile("([^=]+)=(.+)");
 
@@ -86,10 +88,10 @@ final class CredentialCommands {
                 description = "An NBD client, and the groups that it may open. A final * matches any suffix.")
         private List<String> nbdClients = new ArrayList<>();
 
-        @Option(names = "--operator", paramLabel = "NAME", description = "A token that may do everything.")
+        @Option(names = "--operator", paramLabel = TOKEN_SYNTAX, description = "A token that may do everything, or everything with the listed groups.")
         private List<String> operators = new ArrayList<>();
 
-        @Option(names = "--viewer", paramLabel = "NAME", description = "A token that may read status and history.")
+        @Option(names = "--viewer", paramLabel = TOKEN_SYNTAX, description = "A token that may read status and history.")
         private List<String> viewers = new ArrayList<>();
 
         List<CredentialRequest> parseRequests() {
@@ -102,13 +104,18 @@ final class CredentialCommands {
                 Matcher client = matchValue(CLIENT, "--nbd-client", CLIENT_SYNTAX, text);
                 requests.add(new CredentialRequest.NbdClient(client.group(1), splitList(client.group(2))));
             }
-            operators.forEach(name -> requests.add(new CredentialRequest.Token(name, Role.OPERATOR)));
-            viewers.forEach(name -> requests.add(new CredentialRequest.Token(name, Role.VIEWER)));
+            operators.forEach(text -> requests.add(parseToken(text, Role.OPERATOR)));
+            viewers.forEach(text -> requests.add(parseToken(text, Role.VIEWER)));
             if (requests.isEmpty()) {
                 throw new CommandException(
                         ExitCode.USAGE, "pass at least one of --node, --nbd-client, --operator and --viewer");
             }
             return requests;
+        }
+
+        private static CredentialRequest parseToken(String text, Role role) {
+            String[] parts = text.split("=", 2);
+            return new CredentialRequest.Token(parts[0], role, parts.length == 1 ? null : new GroupPatterns(splitList(parts[1])));
         }
 
         private static Matcher matchValue(Pattern pattern, String option, String syntax, String text) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Lists everything but the directories of one kind of file system. */
 interface FileLister {
     /**
+     * One file.
+     *
      * @param attributes equal in two snapshots unless the file's identity, size or times of change differ
      * @param extents where its data is, from the start of the file system
      */
