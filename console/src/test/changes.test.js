@@ -38,6 +38,7 @@ testPage('does not report a failover of one of five selected groups as done', 'g
   await saveScreenshots(page, 'failover-partial');
   await openSection(page, 'Jobs');
   await findRow(page, '4 refused').waitFor();
+  await findRow(page, 'north → south').waitFor();
 });
 
 testPage('explains why a dialog cannot be submitted, and checks again', 'groups', async (page) => {

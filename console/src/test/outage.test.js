@@ -58,6 +58,7 @@ testPage('shows a lost ZooKeeper member, and no cached state once the quorum is 
   assert.match(overviewText, /ZooKeeper members serving in south: .*south-3 is unreachable/);
   // If south-3 was the leader, the other members elect first.
   await waitForText(page, 'Only 2 of 3 ZooKeeper members serving in south: south-3 is unreachable');
+  await waitForText(page, 'One more failure ends the quorum');
   await openSection(page, 'Nodes');
   await findRow(page, 'south-2').filter({ hasText: 'Up' }).waitFor();
   await cluster.killNodes('south-2');

@@ -30,6 +30,11 @@ export function StallNotices({ groups, regions }) {
 /** A member that has been removed as a node still counts for the quorum. @param {{region: string, ensemble: Schema<'EnsembleHealth'>}} props */
 export function EnsembleNotice({ region, ensemble: { members } }) {
   const faults = members.filter(({ state }) => state !== 'serving').map(({ name, state }) => `${name} is ${state}`);
+  const spareCount = members.length - faults.length - (Math.floor(members.length / 2) + 1);
+  const margin =
+    spareCount > 0
+      ? `The quorum survives ${formatCount(spareCount, 'more failure')}`
+      : 'One more failure ends the quorum';
   return (
     faults.length > 0 &&
     h(
@@ -38,7 +43,7 @@ export function EnsembleNotice({ region, ensemble: { members } }) {
         tone: 'warning',
         title: `Only ${members.length - faults.length} of ${formatCount(members.length, 'ZooKeeper member')} serving in ${region}:`,
       },
-      `${faults.join(', ')}. Without a majority, the region runs no job and replaces no failed replica.`,
+      `${faults.join(', ')}. ${spareCount < 0 ? 'The quorum is lost, so the region runs no job and replaces no failed replica' : margin}.`,
     )
   );
 }
@@ -70,6 +75,26 @@ export function MissingReplicaNotices({ region, missing_replicas: missingReplica
       h(GroupLinks, { names: entries.map((entry) => entry.group) }),
       '. ',
       h('a', { href: formatLink('nodes') }, 'List the missing replicas'),
+    );
+  });
+}
+
+/** Names the released groups that the peer cannot have taken over, as when a cut interrupts a failover. @param {{groups: import('../model/fleet.js').Group[], regions: string[]}} props */
+export function InactiveGroupNotices({ groups, regions }) {
+  return regions.map((region) => {
+    const names = groups.flatMap(({ name, sides, isStale }) => {
+      const side = sides.get(region);
+      const hasStandby = [...sides.values()].some(({ state }) => state === 'standby');
+      return !isStale && hasStandby && side?.state === 'released' && !side.peer?.reachable ? name : [];
+    });
+    return (
+      names.length > 0 &&
+      h(
+        Notice,
+        { tone: 'danger', title: `${formatCount(names.length, 'group')} active in neither region:` },
+        h(GroupLinks, { names }),
+        `. ${region} has released custody, and does not reach the other region. To run the servers again with all their writes, cancel any failover, and take over in ${region}.`,
+      )
     );
   });
 }

@@ -41,7 +41,10 @@ export function JobOutcome({ session, submission: { title, noun, jobs: submitted
       ? h(Notice, { tone: 'warning', title: 'Outcome unknown:' }, `${title}. ${region} does not answer. `, jobLink)
       : h(Notice, { tone: 'busy', title: 'Running:' }, `${title}. `, jobLink);
   }
-  const results = [...jobs.flatMap((job) => job.results), ...refusals];
+  const results = [
+    ...jobs.flatMap((job) => job.results.map((result) => ({ ...result, region: job.region }))),
+    ...refusals,
+  ];
   const doneCount = results.filter((result) => result.outcome === 'done').length;
   const notice =
     doneCount === results.length

@@ -6,12 +6,13 @@ import { formatStatus, JobStateBadge, STATUS_TONES, StatusCounts } from './job-s
 import { renderTable } from './table.js';
 
 /** @import { Job, RowStatus } from '../model/jobs.js' */
-/** `status` defaults to the outcome. @typedef {Schema<'JobView.Result'> & {status?: RowStatus}} Result */
+/** `status` defaults to the outcome. @typedef {Schema<'JobView.Result'> & {status?: RowStatus, region?: string}} Result */
 
 const STATUS_ORDER = Object.keys(STATUS_TONES);
 
 /** @satisfies {Record<string, import('./table.js').Column<Result>>} */
 export const RESULT_COLUMNS = {
+  region: { title: 'Region', getValue: (result) => result.region },
   group: {
     title: 'Group',
     getValue: (result) => result.group,
@@ -41,7 +42,7 @@ export function JobTable({ jobs, polls }) {
         renderCell: (job) => formatTime(job.submitTimeMillis),
       },
       { title: 'Action', getValue: (job) => formatEnum(job.action) },
-      { title: 'Regions', getValue: (job) => job.regions.join(', ') },
+      { title: 'Regions', getValue: (job) => formatRegions(job, polls) },
       { title: 'State', getValue: (job) => job.state, renderCell: (job) => h(JobStateBadge, { job }) },
       { title: 'Results', getValue: (job) => job.groupCount, renderCell: (job) => h(StatusCounts, job) },
       { title: 'Operator', getValue: (job) => job.operator },
@@ -63,7 +64,12 @@ export function ResultTable({ results, pageRowCount }) {
     emptyText: 'No result matches.',
     initialOrder: { title: 'Outcome' },
     pageRowCount,
-    columns: [RESULT_COLUMNS.group, RESULT_COLUMNS.outcome, RESULT_COLUMNS.detail],
+    columns: [
+      RESULT_COLUMNS.group,
+      ...(new Set(results.map(({ region }) => region)).size > 1 ? [RESULT_COLUMNS.region] : []),
+      RESULT_COLUMNS.outcome,
+      RESULT_COLUMNS.detail,
+    ],
   });
 }
 
@@ -77,4 +83,10 @@ function renderMessage({ backup_id: id, message }) {
   return index < 0
     ? [message, ' (backup ', link, ')']
     : [message.slice(0, index), link, message.slice(index + id.length)];
+}
+
+/** A failover runs in the region that gives up custody. @param {import('../model/jobs.js').Job} job @param {{region: string}[]} polls */
+function formatRegions({ action, regions }, polls) {
+  const target = action === 'failover' && polls.find(({ region }) => !regions.includes(region));
+  return regions.join(', ') + (target ? ` → ${target.region}` : '');
 }

@@ -1,6 +1,6 @@
 import { h } from 'preact';
 import { useRef, useState } from 'preact/hooks';
-import { formatNumber } from '../model/format.js';
+import { COLLATOR, formatNumber } from '../model/format.js';
 import { useRowNavigation } from './table-keyboard.js';
 
 /**
@@ -28,7 +28,6 @@ import { useRowNavigation } from './table-keyboard.js';
  */
 
 const DEFAULT_PAGE_ROW_COUNT = 50;
-const COLLATOR = new Intl.Collator('en', { numeric: true });
 
 /** Creates a sortable table. Only one page is in the document, whatever the number of rows.
  * @template Row @param {TableProps<Row>} props */

@@ -1,4 +1,4 @@
-import { formatLabels } from './format.js';
+import { COLLATOR, formatLabels } from './format.js';
 import { listIncompleteRegions } from './polls.js';
 
 /** @import { Poll } from './polls.js' */
@@ -38,7 +38,9 @@ export function mergeFleet(polls) {
       sidesByGroup.set(name, status ? sides.set(region, status) : sides);
     }
   }
-  const groups = [...sidesByGroup].map(([name, sides]) => mergeGroup(name, sides, answering.length === 0));
+  const groups = [...sidesByGroup]
+    .map(([name, sides]) => mergeGroup(name, sides, answering.length === 0))
+    .sort((left, right) => COLLATOR.compare(left.name, right.name));
   return { polls, regions: polls.map((poll) => poll.region), groups };
 }
 

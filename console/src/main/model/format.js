@@ -79,3 +79,6 @@ export function formatRepair(repair) {
     ? progress
     : `${progress} at ${formatBytes(repair.bytes_per_second)}/s, ${formatDuration(repair.remaining_seconds)} left`;
 }
+
+/** Sorts app-2 before app-10. */
+export const COLLATOR = new Intl.Collator('en', { numeric: true });

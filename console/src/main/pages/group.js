@@ -161,7 +161,7 @@ function SideCard({ group, region, report }) {
       facts: {
         Custody: h(Custody, { group, region }),
         ...(status && {
-          Diverged: formatDivergence(status),
+          [status.split_brain_risk ? 'Diverged' : 'Not yet mirrored']: formatDivergence(status),
           ...(status.peer_branch && {
             'Held by the other region': formatBytes(status.peer_branch.mirrored_bytes),
             Unsent: formatBytes(status.peer_branch.remaining_bytes),

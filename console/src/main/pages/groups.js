@@ -1,7 +1,7 @@
 import { h } from 'preact';
 import { FilterInput, FilterSelect } from '../components/filters.js';
 import { createCustodyColumn, GROUP_COLUMNS } from '../components/group-columns.js';
-import { StallNotices } from '../components/health.js';
+import { InactiveGroupNotices, StallNotices } from '../components/health.js';
 import { useJobDialog } from '../components/job-dialog.js';
 import { Page } from '../components/page.js';
 import { useSelection } from '../components/selection.js';
@@ -30,6 +30,7 @@ export function GroupsPage({ session, fleet }) {
   return h(
     Page,
     { title: 'Groups', polls: fleet.polls },
+    h(InactiveGroupNotices, fleet),
     h(StallNotices, fleet),
     jobDialog,
     h(

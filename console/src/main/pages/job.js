@@ -2,6 +2,7 @@ import { Fragment, h } from 'preact';
 import { useOperation, useRegionPolls } from '../api/hooks.js';
 import { announceChange, getClient } from '../api/session.js';
 import { ErrorNotice, ItemLink, Notice, ParentLink } from '../components/basics.js';
+import { InactiveGroupNotices } from '../components/health.js';
 import { FilterInput } from '../components/filters.js';
 import { formatStatus, JobStateBadge, StatusCounts } from '../components/job-status.js';
 import { ResultTable } from '../components/job-tables.js';
@@ -114,6 +115,7 @@ function JobContent({ session, fleet, job, reports }) {
         'It does not answer, has not received the request, or has deleted that old job, so its results are missing from this page.',
       ),
     ),
+    job.action === 'failover' && h(InactiveGroupNotices, fleet),
     isResync && h(ResyncSummary, { fleet, job, reports, rows: allRows }),
     h(
       'div',

@@ -2,7 +2,13 @@ import { h } from 'preact';
 import { useRegionPolls } from '../api/hooks.js';
 import { Badge, Card, Facts, Icon } from '../components/basics.js';
 import { ClientEntryNotices } from '../components/client-entries.js';
-import { EnsembleNotice, FailingDiskNotices, MissingReplicaNotices, StallNotices } from '../components/health.js';
+import {
+  EnsembleNotice,
+  FailingDiskNotices,
+  MissingReplicaNotices,
+  InactiveGroupNotices,
+  StallNotices,
+} from '../components/health.js';
 import { StatusCounts } from '../components/job-status.js';
 import { JobTable } from '../components/job-tables.js';
 import { Page } from '../components/page.js';
@@ -30,6 +36,7 @@ export function OverviewPage({ session, fleet }) {
     polls.map(({ data, isCurrent }) => isCurrent && data && h(EnsembleNotice, data)),
     polls.map(({ data, isCurrent }) => isCurrent && data && h(FailingDiskNotices, data)),
     polls.map(({ data, isCurrent }) => isCurrent && data && h(MissingReplicaNotices, data)),
+    h(InactiveGroupNotices, fleet),
     h(StallNotices, fleet),
     h(WriteRestrictionNotices, { groups: fleet.groups }),
     h(ClientEntryNotices, { session, groups: fleet.groups, regions: fleet.regions, kinds: ['stale'] }),

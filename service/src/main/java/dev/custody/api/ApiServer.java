@@ -1,5 +1,4 @@
 package dev.custody.api;
-import dev.custody.security.GroupPatterns;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import dev.custody.group.rpc.AttachmentLister;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.security.AccessTokens;
 import dev.custody.security.Caller;
+import dev.custody.security.GroupPatterns;
 import dev.custody.security.Role;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -151,7 +151,8 @@ public final class ApiServer implements AutoCloseable {
         } else {
             checkAccess(role, context);
             GroupPatterns groups = new ApiCall(context).getCaller().groups();
-memory.runRequest(context, _ -> CallerScope.runRequest(groups, route, context, _ -> runHandler(route, context)));
+            memory.runRequest(
+                    context, _ -> CallerScope.runRequest(groups, route, context, _ -> runHandler(route, context)));
         }
     }
 
@@ -202,7 +203,10 @@ memory.runRequest(context, _ -> CallerScope.runRequest(groups, route, context, _
     }
 
     private static CallerView describeCaller(ApiCall call) {
-        return new CallerView(call.getCaller().name(), call.getCaller().role(), call.getCaller().groups().patterns());
+        return new CallerView(
+                call.getCaller().name(),
+                call.getCaller().role(),
+                call.getCaller().groups().patterns());
     }
 
     private static void serveOpenApi(Context context) {

@@ -28,7 +28,10 @@ record AttachmentRoutes(Region region, AttachmentLister lister) {
         RegionAttachments attachments = lister.listAttachments(groupName).join();
         return new AttachmentList(
                 region.getName(),
-                attachments.entries().stream().filter(entry -> CallerScope.allowsGroup(entry.client().groupName())).map(this::describeEntry).toList(),
+                attachments.entries().stream()
+                        .filter(entry -> CallerScope.allowsGroup(entry.client().groupName()))
+                        .map(this::describeEntry)
+                        .toList(),
                 attachments.unreachableNodes());
     }
 

@@ -56,7 +56,8 @@ record AuditRoutes(Region region, AuditTrail trail) {
         long sinceMillis = call.getInteger("since_millis", 0, UNBOUNDED);
         long untilMillis = call.getInteger("until_millis", UNBOUNDED, UNBOUNDED);
         String callerName = call.getCaller().name();
-return event -> isVisible(event, callerName) && matchesValue(group, event.group())
+        return event -> isVisible(event, callerName)
+                && matchesValue(group, event.group())
                 && matchesValue(actor, event.actor())
                 && matchesValue(action, event.action())
                 && matchesValue(requestId, event.requestId())
@@ -66,7 +67,9 @@ return event -> isVisible(event, callerName) && matchesValue(group, event.group(
 
     /** A request's event can name any group, so a limited token sees only its own. */
     private static boolean isVisible(AuditEvent event, String callerName) {
-        return event.group() != null ? CallerScope.allowsGroup(event.group()) : CallerScope.getGroups().allowsAllGroups() || event.actor().equals(callerName);
+        return event.group() != null
+                ? CallerScope.allowsGroup(event.group())
+                : CallerScope.getGroups().allowsAllGroups() || event.actor().equals(callerName);
     }
 
     private static boolean matchesValue(@Nullable String expected, @Nullable String actual) {

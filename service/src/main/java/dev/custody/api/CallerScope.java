@@ -39,7 +39,9 @@ final class CallerScope {
 
     /** A drill belongs to its group. */
     static boolean allowsGroup(String groupName) {
-        return getGroups().allowsGroup(Names.isDrillName(groupName) ? groupName.substring(0, groupName.lastIndexOf('.')) : groupName);
+        return getGroups()
+                .allowsGroup(
+                        Names.isDrillName(groupName) ? groupName.substring(0, groupName.lastIndexOf('.')) : groupName);
     }
 
     static void checkGroup(@Nullable String groupName) {
@@ -50,7 +52,8 @@ final class CallerScope {
 
     static boolean allowsJob(JobDefinition job) {
         String newGroup = job.parameters().target().newGroup();
-        return (newGroup == null || allowsGroup(newGroup)) && job.groups().stream().allMatch(group -> allowsGroup(group.name()));
+        return (newGroup == null || allowsGroup(newGroup))
+                && job.groups().stream().allMatch(group -> allowsGroup(group.name()));
     }
 
     static void checkJob(JobDefinition job) {
@@ -60,10 +63,14 @@ final class CallerScope {
     }
 
     static List<Placement> listPlacements(Region region) {
-        return region.listPlacements().stream().filter(placement -> allowsGroup(placement.groupName())).toList();
+        return region.listPlacements().stream()
+                .filter(placement -> allowsGroup(placement.groupName()))
+                .toList();
     }
 
     private static ApiException createError(GroupPatterns groups, String problem) {
-        return new ApiException(ApiError.Code.FORBIDDEN, "the token is limited to the groups %s, and %s".formatted(groups.patterns(), problem));
+        return new ApiException(
+                ApiError.Code.FORBIDDEN,
+                "the token is limited to the groups %s, and %s".formatted(groups.patterns(), problem));
     }
 }

@@ -1,5 +1,4 @@
 package dev.custody.api;
-import dev.custody.security.GroupPatterns;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -16,6 +15,7 @@ import dev.custody.model.Digests;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
+import dev.custody.security.GroupPatterns;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,5 +1,4 @@
 package dev.custody.api;
-import dev.custody.security.Caller;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -23,6 +22,7 @@ import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PlannedCustody;
+import dev.custody.security.Caller;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -257,7 +257,10 @@ final class JobRoutes {
     }
 
     private JobList listJobs(int limit) {
-        List<Job> jobs = store.listNewestJobs(CallerScope.getGroups().allowsAllGroups() ? limit : Math.max(limit, MIN_SEARCHED_JOB_COUNT)).stream()
+        List<Job> jobs = store
+                .listNewestJobs(
+                        CallerScope.getGroups().allowsAllGroups() ? limit : Math.max(limit, MIN_SEARCHED_JOB_COUNT))
+                .stream()
                 .map(store::findJob)
                 .filter(Objects::nonNull)
                 .filter(job -> CallerScope.allowsJob(job.definition()))

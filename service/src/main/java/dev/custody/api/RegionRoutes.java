@@ -199,7 +199,9 @@ final class RegionRoutes {
                         .map(NodeList.NodeView::name)
                         .toList(),
                 listKeptCopies(),
-                nodeList.ensemble().hasQuorum() && CallerScope.getGroups().allowsAllGroups() ? maintenance.describeBlockedDrains() : Map.of(),
+                nodeList.ensemble().hasQuorum() && CallerScope.getGroups().allowsAllGroups()
+                        ? maintenance.describeBlockedDrains()
+                        : Map.of(),
                 (int) statuses.stream()
                         .filter(GroupReply.Status::splitBrainRisk)
                         .count(),
@@ -301,7 +303,9 @@ final class RegionRoutes {
                 region.listNodes().stream()
                         .map(node -> describeNode(node, ensemble))
                         .toList(),
-                addRepairs(monitor.listMissingReplicas().stream().filter(entry -> CallerScope.allowsGroup(entry.group())).toList()));
+                addRepairs(monitor.listMissingReplicas().stream()
+                        .filter(entry -> CallerScope.allowsGroup(entry.group()))
+                        .toList()));
     }
 
     /** Only a running node can be under repair. */

@@ -1,8 +1,8 @@
 package dev.custody.security;
-import java.util.Objects;
 
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,8 @@ public final class AccessTokens {
                 TokenFile.digestToken(authorization.substring(SCHEME.length()).strip());
         return source.get().tokens().stream()
                 .filter(entry -> entry.sha256().equals(digest) && !entry.isExpired(Instant.now()))
-                .map(entry -> new Caller(entry.name(), entry.role(), Objects.requireNonNullElse(entry.groups(), GroupPatterns.ALL)))
+                .map(entry -> new Caller(
+                        entry.name(), entry.role(), Objects.requireNonNullElse(entry.groups(), GroupPatterns.ALL)))
                 .findFirst()
                 .orElse(null);
     }

@@ -1,9 +1,9 @@
 package dev.custody.security;
-import org.jspecify.annotations.Nullable;
 
 import dev.custody.model.Addresses;
 import dev.custody.model.Names;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A credential to create. The constructors validate everything, so that bad input is found before a file is written. */
 public sealed interface CredentialRequest {

@@ -23,7 +23,8 @@ public record GroupPatterns(@JsonValue List<String> patterns) {
         }
         patterns.stream()
                 .filter(pattern -> !"*".equals(pattern))
-                .forEach(pattern -> Names.checkName("group", pattern == null ? null : pattern.replaceFirst("\\*$", "")));
+                .forEach(
+                        pattern -> Names.checkName("group", pattern == null ? null : pattern.replaceFirst("\\*$", "")));
     }
 
     public boolean allowsAllGroups() {
@@ -32,7 +33,9 @@ public record GroupPatterns(@JsonValue List<String> patterns) {
 
     public boolean allowsGroup(String groupName) {
         return patterns.stream()
-                .anyMatch(pattern -> pattern.endsWith("*") ? groupName.regionMatches(0, pattern, 0, pattern.length() - 1) : groupName.equals(pattern));
+                .anyMatch(pattern -> pattern.endsWith("*")
+                        ? groupName.regionMatches(0, pattern, 0, pattern.length() - 1)
+                        : groupName.equals(pattern));
     }
 
     /** Reads a key without a value as an empty list, because an absent key allows all groups. */

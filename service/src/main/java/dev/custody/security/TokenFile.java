@@ -26,11 +26,15 @@ public record TokenFile(List<Entry> tokens) {
      * @param groups null for all groups
      */
     public record Entry(
-            String name, Role role, String sha256, @Nullable String expires, @Nullable GroupPatterns groups) {
+            String name,
+            Role role,
+            String sha256,
+            @Nullable String expires,
+            @Nullable GroupPatterns groups) {
         public Entry {
- if (groups != null) {
- groups.checkPatterns();
-}
+            if (groups != null) {
+                groups.checkPatterns();
+            }
             Names.checkName("token", name);
             sha256 = sha256.strip().toLowerCase(Locale.ROOT);
             // The message omits the value, which may be the token itself.

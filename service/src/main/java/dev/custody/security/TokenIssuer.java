@@ -1,5 +1,4 @@
 package dev.custody.security;
-import java.util.Objects;
 
 import dev.custody.config.TextFiles;
 import dev.custody.config.YamlFiles;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** Generates tokens, and lists their digests in a {@link TokenFile}. */
@@ -44,7 +44,8 @@ public final class TokenIssuer {
         byte[] secret = new byte[TOKEN_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = TOKEN_PREFIX + HexFormat.of().formatHex(secret);
-        var entry = new TokenFile.Entry(request.name(), request.role(), TokenFile.digestToken(token), null, request.groups());
+        var entry = new TokenFile.Entry(
+                request.name(), request.role(), TokenFile.digestToken(token), null, request.groups());
         entries.add(entry);
         newEntries.add(entry);
         newTokens.add(token);
@@ -66,7 +67,8 @@ public final class TokenIssuer {
 
     private void checkSameRights(TokenFile.Entry entry, CredentialRequest.Token request) {
         if (!Objects.equals(entry.groups(), request.groups())) {
-            throw new IllegalArgumentException("token %s already has other groups; choose another name, or edit %s".formatted(entry.name(), listFile));
+            throw new IllegalArgumentException("token %s already has other groups; choose another name, or edit %s"
+                    .formatted(entry.name(), listFile));
         }
         if (entry.role() != request.role()) {
             throw new IllegalArgumentException("token %s already has the role %s; choose another name, or edit %s"

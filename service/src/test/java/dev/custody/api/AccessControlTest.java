@@ -1,5 +1,4 @@
 package dev.custody.api;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.custody.api.model.CallerView;
 import dev.custody.api.model.GroupList;
 import dev.custody.security.Role;
 import io.javalin.http.HandlerType;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,9 +74,11 @@ class AccessControlTest {
 
     @Test
     void tellsCallerItsNameAndRole() {
-        assertThat(api.get("/v1/caller", CallerView.class)).isEqualTo(new CallerView("alice", Role.OPERATOR, List.of("*")));
+        assertThat(api.get("/v1/caller", CallerView.class))
+                .isEqualTo(new CallerView("alice", Role.OPERATOR, List.of("*")));
         api.authorization = "Bearer " + ApiFixture.VIEWER_TOKEN;
-        assertThat(api.get("/v1/caller", CallerView.class)).isEqualTo(new CallerView("dashboard", Role.VIEWER, List.of("*")));
+        assertThat(api.get("/v1/caller", CallerView.class))
+                .isEqualTo(new CallerView("dashboard", Role.VIEWER, List.of("*")));
     }
 
     private void expectError(Route route, ApiError.Code expectedCode) {

@@ -1,5 +1,4 @@
 package dev.custody.api;
-import dev.custody.security.GroupPatterns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.custody.api.model.Json;
 import dev.custody.control.jobs.InMemoryJobStore;
 import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.security.AccessTokens;
+import dev.custody.security.GroupPatterns;
 import dev.custody.security.Role;
 import dev.custody.security.TokenFile;
 import java.io.IOException;
@@ -33,10 +33,17 @@ final class ApiFixture implements AutoCloseable {
     static final String LIMITED_TOKEN = "limited-token";
     static final String EXPIRED_TOKEN = "expired-token";
     private static final TokenFile TOKENS = new TokenFile(List.of(
-            new TokenFile.Entry("alice", Role.OPERATOR, TokenFile.digestToken(TOKEN), "2999-01-01T00:00:00+01:00", null),
+            new TokenFile.Entry(
+                    "alice", Role.OPERATOR, TokenFile.digestToken(TOKEN), "2999-01-01T00:00:00+01:00", null),
             new TokenFile.Entry("dashboard", Role.VIEWER, TokenFile.digestToken(VIEWER_TOKEN), null, null),
-new TokenFile.Entry("web-team", Role.OPERATOR, TokenFile.digestToken(LIMITED_TOKEN), null, new GroupPatterns(List.of("web-*", "shop"))),
-            new TokenFile.Entry("bob", Role.OPERATOR, TokenFile.digestToken(EXPIRED_TOKEN), "2020-01-01T00:00:00Z", null)));
+            new TokenFile.Entry(
+                    "web-team",
+                    Role.OPERATOR,
+                    TokenFile.digestToken(LIMITED_TOKEN),
+                    null,
+                    new GroupPatterns(List.of("web-*", "shop"))),
+            new TokenFile.Entry(
+                    "bob", Role.OPERATOR, TokenFile.digestToken(EXPIRED_TOKEN), "2020-01-01T00:00:00Z", null)));
 
     final FakeRegion region = new FakeRegion();
     final InMemoryJobStore jobStore = new InMemoryJobStore();

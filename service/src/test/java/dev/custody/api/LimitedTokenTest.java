@@ -1,8 +1,4 @@
 package dev.custody.api;
-import java.util.Comparator;
-import dev.custody.group.rpc.RegionAttachments;
-import dev.custody.group.rpc.AttachedClient;
-import dev.custody.api.model.MissingReplica;
 
 import static dev.custody.api.model.ApiError.Code.FORBIDDEN;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -11,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.MissingReplica;
 import dev.custody.config.InvalidFileException;
+import dev.custody.group.rpc.AttachedClient;
+import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.model.AuditEvent;
 import dev.custody.security.CredentialRequest;
 import dev.custody.security.GroupPatterns;
@@ -21,6 +20,7 @@ import dev.custody.security.TokenIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,8 +34,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The token allows {@code web-*} and {@code shop}. The group {@code payroll} is another team's. */
 class LimitedTokenTest {
     private static final String PAUSE_ALL = "{'request_id': '%s', 'action': 'pause_mirror', 'groups': {'all': true}}";
-    private static final Set<String> LISTS = Set.of("/v1/caller", "/v1/change-count", "/v1/openapi.yaml", "/v1/region", "/v1/status", "/v1/nodes",
-            "/v1/groups", "/v1/drills", "/v1/servers", "/v1/attachments", "/v1/backups", "/v1/jobs", "/v1/audit", "/v1/health", "/v1/ready");
+    private static final Set<String> LISTS = Set.of(
+            "/v1/caller",
+            "/v1/change-count",
+            "/v1/openapi.yaml",
+            "/v1/region",
+            "/v1/status",
+            "/v1/nodes",
+            "/v1/groups",
+            "/v1/drills",
+            "/v1/servers",
+            "/v1/attachments",
+            "/v1/backups",
+            "/v1/jobs",
+            "/v1/audit",
+            "/v1/health",
+            "/v1/ready");
     private static final Map<String, String> BODIES = Map.of(
             "/v1/groups/query", "{'names': ['payroll']}",
             "/v1/backups/query", "{'names': ['payroll']}",
@@ -52,25 +66,32 @@ class LimitedTokenTest {
     void createGroups() {
         api.createGroups("web-1", "shop", "payroll");
         api.post("/v1/jobs", PAUSE_ALL.formatted("everyone"), JobView.class);
-        api.auditTrail.submitEvents(List.of(new AuditEvent("1", 1, "alice", "release", "r", "payroll", "done", "")), () -> {});
+        api.auditTrail.submitEvents(
+                List.of(new AuditEvent("1", 1, "alice", "release", "r", "payroll", "done", "")), () -> {});
         api.monitor.missingReplicas = List.of(new MissingReplica("payroll", 2, List.of(), List.of()));
-var client = new AttachedClient("payroll", "data", "payroll/data@1", true, false, "local", null);
-api.attachments = new RegionAttachments(List.of(new RegionAttachments.Entry("north-1", client)), List.of());
+        var client = new AttachedClient("payroll", "data", "payroll/data@1", true, false, "local", null);
+        api.attachments = new RegionAttachments(List.of(new RegionAttachments.Entry("north-1", client)), List.of());
         api.authorization = "Bearer " + ApiFixture.LIMITED_TOKEN;
     }
 
     @Test
     void everyRouteOmitsOrForbidsAnotherTeamsGroup() {
         // Reads go first, because the audit trail shows the token its own forbidden changes.
-assertThat(api.server.listRoutes().stream().sorted(Comparator.comparing(route -> route.method().name()))).allSatisfy(route -> {
-            String method = route.method().name();
-            String path = route.path().replace("{name}", "payroll").replace("{id}", "payroll.e1-00000000").replace("{request_id}", "everyone").replaceAll("\\{\\w+}", "x");
-            if (method.equals("GET") && LISTS.contains(path)) {
-                assertThat(readText(path)).doesNotContain("payroll");
-            } else {
-                api.expectError(method, path, BODIES.getOrDefault(route.path(), ""), FORBIDDEN);
-            }
-        });
+        assertThat(api.server.listRoutes().stream()
+                        .sorted(Comparator.comparing(route -> route.method().name())))
+                .allSatisfy(route -> {
+                    String method = route.method().name();
+                    String path = route.path()
+                            .replace("{name}", "payroll")
+                            .replace("{id}", "payroll.e1-00000000")
+                            .replace("{request_id}", "everyone")
+                            .replaceAll("\\{\\w+}", "x");
+                    if (method.equals("GET") && LISTS.contains(path)) {
+                        assertThat(readText(path)).doesNotContain("payroll");
+                    } else {
+                        api.expectError(method, path, BODIES.getOrDefault(route.path(), ""), FORBIDDEN);
+                    }
+                });
     }
 
     @ParameterizedTest
@@ -82,13 +103,14 @@ assertThat(api.server.listRoutes().stream().sorted(Comparator.comparing(route ->
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "'action': 'delete_backup', 'backups': {'ids': ['payroll.e1-00000000']}",
-        "'action': 'stop_drill', 'groups': {'names': ['payroll.drill']}",
-        "'action': 'release', 'groups': {'names': ['unknown']}",
-        "'action': 'restore_as_group', 'groups': {'names': ['shop']}, 'target': {'backup_id': 'shop.e1-00000000', 'new_group': 'shop2'}",
-        "'action': 'resync', 'plan': [{'group': 'payroll', 'keep': 'south', 'regions': {'north': {'state': 'active', 'epoch': 1}, 'south': {'state': 'active', 'epoch': 2}}}]"
-    })
+    @ValueSource(
+            strings = {
+                "'action': 'delete_backup', 'backups': {'ids': ['payroll.e1-00000000']}",
+                "'action': 'stop_drill', 'groups': {'names': ['payroll.drill']}",
+                "'action': 'release', 'groups': {'names': ['unknown']}",
+                "'action': 'restore_as_group', 'groups': {'names': ['shop']}, 'target': {'backup_id': 'shop.e1-00000000', 'new_group': 'shop2'}",
+                "'action': 'resync', 'plan': [{'group': 'payroll', 'keep': 'south', 'regions': {'north': {'state': 'active', 'epoch': 1}, 'south': {'state': 'active', 'epoch': 2}}}]"
+            })
     void forbidsAJobThatNamesAnotherGroup(String fields) {
         api.expectError("POST", "/v1/jobs", "{'request_id': 'new', %s}".formatted(fields), FORBIDDEN);
 
@@ -97,7 +119,10 @@ assertThat(api.server.listRoutes().stream().sorted(Comparator.comparing(route ->
 
     @Test
     void selectsOnlyItsGroupsAndSharesThatJobWithNoOtherScope() {
-        assertThat(api.post("/v1/jobs", PAUSE_ALL.formatted("team"), JobView.class).results()).extracting(JobView.Result::group).containsExactly("shop", "web-1");
+        assertThat(api.post("/v1/jobs", PAUSE_ALL.formatted("team"), JobView.class)
+                        .results())
+                .extracting(JobView.Result::group)
+                .containsExactly("shop", "web-1");
         assertThat(readText("/v1/jobs")).contains("\"team\"").doesNotContain("everyone");
 
         api.expectError("POST", "/v1/jobs", PAUSE_ALL.formatted("everyone"), ApiError.Code.REQUEST_ID_CONFLICT);
@@ -108,9 +133,13 @@ assertThat(api.server.listRoutes().stream().sorted(Comparator.comparing(route ->
     @ParameterizedTest
     @ValueSource(strings = {"", "[]", "[null]", "['*web']", "''"})
     void refusesAnUnclearListOfGroups(String value, @TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("tokens.yaml"), "tokens:\n- name: a\n  role: viewer\n  sha256: %s\n  groups: %s\n".formatted("a".repeat(64), value));
+        Path file = Files.writeString(
+                directory.resolve("tokens.yaml"),
+                "tokens:\n- name: a\n  role: viewer\n  sha256: %s\n  groups: %s\n".formatted("a".repeat(64), value));
 
-        assertThatThrownBy(() -> TokenFile.load(file)).isInstanceOf(InvalidFileException.class).hasMessageContaining("group");
+        assertThatThrownBy(() -> TokenFile.load(file))
+                .isInstanceOf(InvalidFileException.class)
+                .hasMessageContaining("group");
     }
 
     @Test
@@ -120,7 +149,10 @@ assertThat(api.server.listRoutes().stream().sorted(Comparator.comparing(route ->
         issuer.addToken(new CredentialRequest.Token("a", Role.VIEWER, groups));
         issuer.addToken(new CredentialRequest.Token("b", Role.VIEWER));
 
-        assertThat(TokenFile.load(issuer.writeFiles(directory::resolve).getLast()).tokens()).extracting(TokenFile.Entry::groups).containsExactly(groups, null);
+        assertThat(TokenFile.load(issuer.writeFiles(directory::resolve).getLast())
+                        .tokens())
+                .extracting(TokenFile.Entry::groups)
+                .containsExactly(groups, null);
     }
 
     private String readText(String path) {

@@ -1,11 +1,11 @@
 package dev.custody.cli.commands;
-import dev.custody.security.GroupPatterns;
 
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.security.CredentialDirectory;
 import dev.custody.security.CredentialRequest;
+import dev.custody.security.GroupPatterns;
 import dev.custody.security.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -88,10 +88,16 @@ final class CredentialCommands {
                 description = "An NBD client, and the groups that it may open. A final * matches any suffix.")
         private List<String> nbdClients = new ArrayList<>();
 
-        @Option(names = "--operator", paramLabel = TOKEN_SYNTAX, description = "A token that may do everything, or everything with the listed groups.")
+        @Option(
+                names = "--operator",
+                paramLabel = TOKEN_SYNTAX,
+                description = "A token that may do everything, or everything with the listed groups.")
         private List<String> operators = new ArrayList<>();
 
-        @Option(names = "--viewer", paramLabel = TOKEN_SYNTAX, description = "A token that may read status and history.")
+        @Option(
+                names = "--viewer",
+                paramLabel = TOKEN_SYNTAX,
+                description = "A token that may read status and history.")
         private List<String> viewers = new ArrayList<>();
 
         List<CredentialRequest> parseRequests() {
@@ -115,7 +121,8 @@ final class CredentialCommands {
 
         private static CredentialRequest parseToken(String text, Role role) {
             String[] parts = text.split("=", 2);
-            return new CredentialRequest.Token(parts[0], role, parts.length == 1 ? null : new GroupPatterns(splitList(parts[1])));
+            return new CredentialRequest.Token(
+                    parts[0], role, parts.length == 1 ? null : new GroupPatterns(splitList(parts[1])));
         }
 
         private static Matcher matchValue(Pattern pattern, String option, String syntax, String text) {

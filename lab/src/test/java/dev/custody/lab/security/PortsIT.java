@@ -208,8 +208,8 @@ class PortsIT {
         CredentialDirectory credentials = getLayout().getCredentials();
         List<TokenFile.Entry> entries =
                 new ArrayList<>(TokenFile.load(credentials.getTokenListFile()).tokens());
-        entries.add(
-                new TokenFile.Entry("old", Role.OPERATOR, TokenFile.digestToken(EXPIRED_TOKEN), "2020-01-01T00:00Z", null));
+        entries.add(new TokenFile.Entry(
+                "old", Role.OPERATOR, TokenFile.digestToken(EXPIRED_TOKEN), "2020-01-01T00:00Z", null));
         YamlFiles.write(credentials.getTokenListFile(), new TokenFile(entries));
         cluster.runCustody("credentials", "create", "--viewer=dashboard").assertSuccess();
         return Tokens.readToken(credentials.getTokenFile("dashboard"));

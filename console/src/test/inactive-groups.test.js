@@ -1,0 +1,16 @@
+import assert from 'node:assert/strict';
+import { waitForText } from './browser.js';
+import { startSuite } from './suite.js';
+
+const { cluster, testPage } = await startSuite([{ name: 'app-10' }, { name: 'app-2' }, { name: 'other' }]);
+
+testPage('names the groups that a cut leaves active in neither region, in numeric order', 'groups', async (page) => {
+  await cluster.runJob('north', 'release', ['app-10', 'app-2']);
+  await cluster.runLocalCommand('link', 'cut');
+
+  await waitForText(page, '2 groups active in neither region');
+  assert.match(
+    await page.locator('.notice', { hasText: 'active in neither region' }).innerText(),
+    /app-2\b.*app-10.*take over in north/s,
+  );
+});
