@@ -163,6 +163,7 @@ public sealed interface MirrorMessage extends Message {
      * The chunk that ends at {@code endAddress} has left the link. Only an acknowledgement says that it is stored.
      *
      * @param syncMillis the longest recent sync among the group's replicas; null from a follower
+     * @param decodeMillis how long the chunk waited for its decoding, and for that of earlier arrivals
      */
     @Wire(11)
     record ChunkReceipt(
@@ -170,10 +171,11 @@ public sealed interface MirrorMessage extends Message {
             @Wire(2) UUID targetId,
             @Wire(3) long round,
             @Wire(4) long endAddress,
-            @Wire(5) @Nullable Long syncMillis)
+            @Wire(5) @Nullable Long syncMillis,
+            @Wire(6) long decodeMillis)
             implements ChunkFeedback {}
 
-    /** A chunk could not be decoded, and its repetition must not refer to the base. The acknowledgement of a gap follows. */
+    /** A chunk could not be decoded, and its repetition must not refer to stored blocks. The acknowledgement of a gap follows. */
     @Wire(60)
     record PlainChunkRequest(
             @Wire(1) UUID groupId,

@@ -188,6 +188,13 @@ public final class BlockBatch {
         return extents;
     }
 
+    public long[] listDataAddresses() {
+        return listExtents().stream()
+                .filter(extent -> !extent.zero())
+                .flatMapToLong(extent -> LongStream.range(extent.startAddress(), extent.endAddress()))
+                .toArray();
+    }
+
     public int getChecksum(int dataBlockIndex) {
         return buffer.getInt(getChecksumOffset(dataBlockIndex));
     }
@@ -275,13 +282,6 @@ public final class BlockBatch {
 
     private int getChecksumOffset(int dataBlockIndex) {
         return PREFIX_BYTES + getExtentCount() * EXTENT_BYTES + dataBlockIndex * Integer.BYTES;
-    }
-
-    private long[] listDataAddresses() {
-        return listExtents().stream()
-                .filter(extent -> !extent.zero())
-                .flatMapToLong(extent -> LongStream.range(extent.startAddress(), extent.endAddress()))
-                .toArray();
     }
 
     private void checkStructure(long byteCount) {

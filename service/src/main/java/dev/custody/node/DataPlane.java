@@ -5,6 +5,7 @@ import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.gateway.Gateway;
 import dev.custody.group.Shard;
+import dev.custody.group.delta.EncoderResources;
 import dev.custody.group.delta.TransferOptions;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.AuditSink;
@@ -215,7 +216,8 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 loop,
                 linkNetwork,
                 linkCoordinator.attachShard(shardIndex, loop, regionNetwork),
-                TransferOptions.DEFAULT);
+                TransferOptions.DEFAULT,
+                EncoderResources.computeForMachine(Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory()));
         Shard shard = new Shard(context, store, transfers, branchLoad);
         shard.start();
         instruments.probeLoop(loop);

@@ -2,7 +2,7 @@ package dev.custody.node;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.custody.mirror.ChunkPayload;
+import dev.custody.mirror.ChunkCodec;
 import dev.custody.runtime.DescriptorBudget;
 import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
@@ -13,7 +13,7 @@ final class HostChecks {
 
     /** Loads the native libraries, and throws {@link IllegalArgumentException} for the first requirement that is not met. */
     static void checkHost() {
-        loadLibrary("zstd", ChunkPayload::loadCompressor);
+        loadLibrary("zstd", ChunkCodec::loadCompressor);
         loadLibrary("epoll", Epoll::ensureAvailability);
         loadLibrary("BoringSSL", OpenSsl::ensureAvailability);
         if (DescriptorBudget.LIMIT < DescriptorBudget.MIN_LIMIT) {

@@ -144,7 +144,7 @@ final class ReleasedBackupFiguresTest {
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);
-        var payload = new ChunkPayload(BlockBatch.EMPTY, null);
+        var payload = ChunkPayload.createUncompressed(BlockBatch.EMPTY);
         sender.send(primaryName, new DeltaChunk(groupId, delta, 1, 0, 0, 0, Blocks.END_ADDRESS, payload, false, null));
         pair.scheduler.runFor(COMMIT_DURATION);
     }

@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import dev.custody.control.jobs.JobController;
 import dev.custody.gateway.Gateway;
 import dev.custody.group.Shard;
+import dev.custody.group.delta.EncoderResources;
 import dev.custody.group.delta.TransferOptions;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.NodeBranchLoad;
@@ -48,6 +49,7 @@ final class SimulatedNode {
     private ReplicaManager replicaManager;
     private long fullUntilMillis = Long.MIN_VALUE;
     private boolean assumesSaturatedLink;
+    private long linkBytesPerSecond = LINK_BYTES_PER_SECOND;
     private TransferOptions transferOptions = TransferOptions.SMALL;
     private StorageOptions storageOptions = StorageOptions.SMALL;
 
@@ -82,10 +84,10 @@ final class SimulatedNode {
         loop.setMaxBackgroundDelay(Duration.ofMillis(1 + scheduler.getRandom().nextInt(15)));
         ShardContext context = region.connectNode(id, loop);
         FlowScheduler flows =
-                new LinkCoordinator(loop, () -> LINK_BYTES_PER_SECOND).attachShard(0, loop, context.regionNetwork());
+                new LinkCoordinator(loop, () -> linkBytesPerSecond).attachShard(0, loop, context.regionNetwork());
         TransferOptions options =
                 transferOptions.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
-        var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options);
+        var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options, EncoderResources.SMALL);
         ShardStore store = DiskShardStore.open(loop, volume, storageOptions);
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
         loop.execute(shard::start);
@@ -144,6 +146,10 @@ final class SimulatedNode {
     /** Takes effect at the next start. Otherwise half of the processes assume it. */
     void assumeSaturatedLink() {
         assumesSaturatedLink = true;
+    }
+
+    void setLinkRate(long bytesPerSecond) {
+        linkBytesPerSecond = bytesPerSecond;
     }
 
     /** Applies from the next start. */

@@ -22,6 +22,11 @@ final class StoredBlocks {
         flipBlock(nodes, block, fileName -> !fileName.endsWith(".log"));
     }
 
+    /** Also flips the copies in the log. */
+    static void flipBlockEverywhere(List<SimulatedNode> nodes, byte[] block) {
+        flipBlock(nodes, block, _ -> true);
+    }
+
     /** Does nothing if the node has the block only in its log. */
     static void flipCopiesOutsideLog(SimulatedNode node, byte[] block) {
         flipCopies(node.getVolume(), block, fileName -> !fileName.endsWith(".log"));

@@ -1,55 +1,43 @@
 package dev.custody.group.delta;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
-
-import dev.custody.mirror.ChunkPayload;
+import dev.custody.mirror.SegmentMasks;
 import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.model.Extent;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** A few evenly spaced data blocks of a chunk, which predict whether compressing it against the base gains. */
+/** A few evenly spaced blocks of a chunk's base, which predict whether reading all of it gains. */
 final class BaseSample {
     private static final int MAX_BLOCK_COUNT = 8;
     private static final int MIN_STRIDE = 8;
 
-    /** A smaller saving over plain compression is not worth a read of the base in both regions. */
-    private static final double MAX_SIZE_RATIO = 0.95;
+    private BaseSample() {}
 
-    private final BlockBatch blocks;
-    private final List<Extent> extents = new ArrayList<>();
-
-    /** {@code blocks} has at least one data block. */
-    BaseSample(BlockBatch blocks) {
-        this.blocks = blocks;
+    /** {@code addresses} are sorted and not empty. */
+    static List<Extent> selectExtents(long[] addresses) {
         // An odd stride reaches every position within database pages of 2 or 4 blocks.
-        int stride = Math.max(MIN_STRIDE, Math.ceilDiv(blocks.getDataBlockCount(), MAX_BLOCK_COUNT)) | 1;
-        long offset = Math.min(stride, blocks.getDataBlockCount()) / 2;
-        for (Extent extent : blocks.listExtents()) {
-            if (!extent.zero()) {
-                for (; offset < extent.countBlocks(); offset += stride) {
-                    extents.add(new Extent(extent.startAddress() + offset, extent.startAddress() + offset + 1, false));
-                }
-                offset -= extent.countBlocks();
-            }
-        }
+        int stride = Math.max(MIN_STRIDE, Math.ceilDiv(addresses.length, MAX_BLOCK_COUNT)) | 1;
+        return Extent.joinAddresses(IntStream.iterate(
+                        Math.min(stride, addresses.length) / 2, index -> index < addresses.length, index -> index + stride)
+                .mapToLong(index -> addresses[index]));
     }
 
-    List<Extent> listExtents() {
-        return extents;
-    }
-
-    /** Compresses the sample both ways, so it must not run on an event loop. */
-    boolean showsGain(BlockBatch base) {
-        ByteBuffer data = ByteBuffer.allocate(extents.size() * BLOCK_BYTES);
-        byte[] block = new byte[BLOCK_BYTES];
-        for (Extent extent : extents) {
-            blocks.copyTo(extent.startAddress(), 0, block);
-            data.put(block);
+    /** Returns whether a block of {@code sample} shares a segment with its version in {@code blocks}. It takes microseconds. */
+    static boolean showsGain(BlockBatch blocks, BlockBatch sample) {
+        long[] addresses = blocks.listDataAddresses();
+        long[] sampleAddresses = sample.listDataAddresses();
+        var comparator = new SegmentMasks();
+        try (BlockBuffer data = blocks.retainData();
+                BlockBuffer sampleData = sample.retainData()) {
+            return IntStream.range(0, sampleAddresses.length)
+                    .mapToLong(sampleIndex -> comparator.compareBlocks(
+                            data.getContent(),
+                            Arrays.binarySearch(addresses, sampleAddresses[sampleIndex]),
+                            sampleData.getContent(),
+                            sampleIndex))
+                    .anyMatch(mask -> mask != SegmentMasks.ALL_SEGMENTS);
         }
-        BlockBatch sample = BlockBatch.create(extents, data.array());
-        return ChunkPayload.compressBlocks(sample, base).getByteCount()
-                <= ChunkPayload.compressBlocks(sample).getByteCount() * MAX_SIZE_RATIO;
     }
 }

@@ -3,31 +3,19 @@ package dev.custody.group.delta;
 import dev.custody.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Runs one shard's compression on a bounded number of threads, and tells whether they or the link are the limit. */
+/** Runs one shard's compression on a bounded number of threads. */
 final class ChunkCompressor {
-    private static final int MAX_THREAD_COUNT = 4;
-
     private final EventLoop loop;
-    private final BooleanSupplier isLinkSaturated;
+    private final int threadCount;
     private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
     private int runningCount;
 
-    ChunkCompressor(EventLoop loop, BooleanSupplier isLinkSaturated) {
+    ChunkCompressor(EventLoop loop, int threadCount) {
         this.loop = loop;
-        this.isLinkSaturated = isLinkSaturated;
-    }
-
-    boolean isLinkSaturated() {
-        return isLinkSaturated.getAsBoolean();
-    }
-
-    /** While the link is the limit, waiting for a thread costs nothing: other shards use the link meanwhile. */
-    boolean isProcessorBottleneck() {
-        return runningCount == MAX_THREAD_COUNT && !isLinkSaturated.getAsBoolean();
+        this.threadCount = threadCount;
     }
 
     /** Runs {@code work} on another thread, then {@code callback} on the event loop. */
@@ -41,7 +29,7 @@ final class ChunkCompressor {
     }
 
     private void startNextTask() {
-        if (runningCount < MAX_THREAD_COUNT && !waitingTasks.isEmpty()) {
+        if (runningCount < threadCount && !waitingTasks.isEmpty()) {
             runningCount++;
             waitingTasks.remove().run();
         }

@@ -1,25 +1,25 @@
 package dev.custody.group.delta;
 
+import dev.custody.group.delta.DuplicateFinder.Candidates;
+import dev.custody.mirror.ChunkCodec;
 import dev.custody.mirror.ChunkPayload;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
-import dev.custody.runtime.EventLoop;
 import dev.custody.storage.Layers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Chooses the form of each chunk of one {@link ChunkSource}: compressed against the delta's base, compressed alone, or
- * uncompressed. The first costs a read of the base in both regions, so it needs a saturated link and a sample that gains.
+ * Reads the sources for the chunks of one {@link ChunkSource}, and encodes as many chunks as the {@link EncodingBudget} allows.
+ * It skips the reads and the compression that have recently gained nothing.
  */
 final class ChunkEncoder {
     /** Below this size, the saving is not worth two thread hand-offs on each side. */
     private static final int MIN_COMPRESSED_BYTES = 2048;
 
-    /** Ten times the region's largest window, which plain chunks must fill before the saturation shows again. */
-    private static final long MIN_HOLD_MILLIS = 4_000;
-
-    private static final long MAX_HOLD_MILLIS = 16_000;
+    /** If a chunk uses more than this fraction of the base blocks read for it, the next chunk needs no sample. */
+    private static final double MIN_BASE_FRACTION = 0.125;
 
     /** Counts consecutive attempts that gained nothing. After each further one it skips more chunks. */
     private static final class Backoff {
@@ -40,107 +40,88 @@ final class ChunkEncoder {
         }
     }
 
-    private final EventLoop loop;
     private final ChunkCompressor compressor;
+    private final EncodingBudget budget;
     private final Layers layers;
     private final long baseLayerId;
-    private final Backoff baseBackoff = new Backoff();
+    private final long targetLayerId;
+    private final Backoff sampleBackoff = new Backoff();
     private final Backoff plainBackoff = new Backoff();
-    private long holdMillis = MIN_HOLD_MILLIS / 2;
-    private long holdEndMillis = Long.MIN_VALUE;
+    private boolean needsSample = true;
     private boolean closed;
 
-    ChunkEncoder(EventLoop loop, ChunkCompressor compressor, Layers layers, long baseLayerId) {
-        this.loop = loop;
+    ChunkEncoder(ChunkCompressor compressor, EncodingBudget budget, Layers layers, long baseLayerId, long targetLayerId) {
         this.compressor = compressor;
+        this.budget = budget;
         this.layers = layers;
         this.baseLayerId = baseLayerId;
+        this.targetLayerId = targetLayerId;
     }
 
-    /** Calls back on the event loop, possibly inside this call. */
-    void encodeBlocks(BlockBatch blocks, Consumer<ChunkPayload> callback) {
-        if (baseLayerId == Layers.EMPTY
-                || blocks.getDataBlockCount() == 0
-                || !isLinkBottleneck()
-                || baseBackoff.skipChunk()) {
-            encodePlain(blocks, callback);
-            return;
-        }
-        Runnable onNoGain = () -> {
-            baseBackoff.recordResult(false);
-            encodePlain(blocks, callback);
-        };
-        BaseSample sample = new BaseSample(blocks);
-        readBase(
-                sample.listExtents(),
-                onNoGain,
-                sampleBase -> compressor.submitTask(() -> sample.showsGain(sampleBase), hasGain -> {
-                    if (hasGain) {
-                        baseBackoff.recordResult(true);
-                        compressAgainstBase(blocks, onNoGain, callback);
-                    } else {
-                        onNoGain.run();
-                    }
-                }));
-    }
-
-    /** Like {@link #encodeBlocks}, but the result does not refer to the base. */
-    void encodePlain(BlockBatch blocks, Consumer<ChunkPayload> callback) {
-        if (closed
-                || blocks.getByteCount() < MIN_COMPRESSED_BYTES
-                || compressor.isProcessorBottleneck()
-                || plainBackoff.skipChunk()) {
+    /** Calls back on the event loop, possibly inside this call. The result needs no sources outside {@code candidates}. */
+    void encodeBlocks(BlockBatch blocks, Candidates candidates, Consumer<ChunkPayload> callback) {
+        if (blocks.getByteCount() < MIN_COMPRESSED_BYTES || !budget.tryAcquireBytes(blocks.getByteCount())) {
             callback.accept(ChunkPayload.createUncompressed(blocks));
             return;
         }
-        compressor.submitTask(() -> ChunkPayload.compressBlocks(blocks), payload -> {
-            plainBackoff.recordResult(payload.isCompressed());
+        Consumer<ChunkPayload> onPayload = payload -> {
+            budget.recordEncoding(blocks.getByteCount());
             callback.accept(payload);
-        });
+        };
+        readUsefulBase(
+                blocks,
+                candidates.baseAddresses(),
+                base -> readSources(
+                        targetLayerId,
+                        candidates.targetExtents(),
+                        duplicates -> compressBlocks(blocks, base, duplicates, onPayload)));
     }
 
-    /** Starts no further read, so the base need not stay retained. */
+    /** Starts no further read, so the layers need not stay retained. */
     void close() {
         closed = true;
     }
 
-    /**
-     * Using the base can end the saturation that plain chunks would bring back, so the answer stays true for a hold time.
-     * That time doubles whenever the saturation returns.
-     */
-    private boolean isLinkBottleneck() {
-        long nowMillis = loop.getMonotonicMillis();
-        if (compressor.isLinkSaturated()) {
-            if (nowMillis >= holdEndMillis) {
-                holdMillis = Math.min(2 * holdMillis, MAX_HOLD_MILLIS);
-            }
-            holdEndMillis = nowMillis + holdMillis;
+    private void readUsefulBase(BlockBatch blocks, long[] addresses, Consumer<BlockBatch> onBase) {
+        Runnable readBase = () -> readSources(baseLayerId, Extent.joinAddresses(Arrays.stream(addresses)), onBase);
+        if (!needsSample || addresses.length == 0) {
+            readBase.run();
+        } else if (sampleBackoff.skipChunk()) {
+            onBase.accept(BlockBatch.EMPTY);
+        } else {
+            readSources(baseLayerId, BaseSample.selectExtents(addresses), sample -> {
+                boolean hasGain = BaseSample.showsGain(blocks, sample);
+                sample.releaseData();
+                sampleBackoff.recordResult(hasGain);
+                if (hasGain) {
+                    readBase.run();
+                } else {
+                    onBase.accept(BlockBatch.EMPTY);
+                }
+            });
         }
-        return nowMillis < holdEndMillis;
     }
 
-    private void compressAgainstBase(BlockBatch blocks, Runnable onNoBase, Consumer<ChunkPayload> callback) {
-        List<Extent> extents =
-                blocks.listExtents().stream().filter(extent -> !extent.zero()).toList();
-        readBase(
-                extents,
-                onNoBase,
-                base -> compressor.submitTask(() -> ChunkPayload.compressBlocks(blocks, base), callback));
+    private void readSources(long layerId, List<Extent> extents, Consumer<BlockBatch> onBlocks) {
+        SourceReads.readOrOmit(layers, closed ? Layers.EMPTY : layerId, extents, onBlocks);
     }
 
-    /** The store reports damage by itself. */
-    private void readBase(List<Extent> extents, Runnable onNoBase, Consumer<BlockBatch> onBase) {
-        if (closed) {
-            onNoBase.run();
+    private void compressBlocks(
+            BlockBatch blocks, BlockBatch base, BlockBatch duplicates, Consumer<ChunkPayload> callback) {
+        boolean isPlain = base.getDataBlockCount() + duplicates.getDataBlockCount() == 0;
+        if (isPlain && (closed || plainBackoff.skipChunk())) {
+            callback.accept(ChunkPayload.createUncompressed(blocks));
             return;
         }
-        Consumer<BlockBatch> onBlocks = base -> {
-            if (base.getDataBlockCount() == 0) {
-                onNoBase.run();
+        compressor.submitTask(() -> ChunkCodec.encodeBlocks(blocks, base, duplicates), payload -> {
+            base.releaseData();
+            duplicates.releaseData();
+            if (isPlain) {
+                plainBackoff.recordResult(payload.isCompressed());
             } else {
-                onBase.accept(base);
+                needsSample = Extent.countBlocks(payload.baseExtents()) <= base.getDataBlockCount() * MIN_BASE_FRACTION;
             }
-        };
-        layers.readExtents(baseLayerId, extents, onBlocks, _ -> onNoBase.run());
+            callback.accept(payload);
+        });
     }
 }

@@ -37,6 +37,9 @@ final class ChunkReceiver {
         /** Returns the layer of the delta's base in the committed state, or {@link Layers#EMPTY}. */
         long findBaseLayerId(Delta delta);
 
+        /** Returns the layer with the delta's committed chunks, or {@link Layers#EMPTY}. */
+        long findStagingLayerId(Delta delta);
+
         GroupCommand createCommand(DeltaChunk chunk);
 
         /** Tells the sender the committed state, after a chunk that was refused or that completed the transfer. */
@@ -77,6 +80,7 @@ final class ChunkReceiver {
                 chunk,
                 context.getLayers(),
                 target.findBaseLayerId(chunk.delta()),
+                target.findStagingLayerId(chunk.delta()),
                 decompressed -> context.runWhenAdmitted(() -> {
                     waitingArrivals.add(new Arrival(peerNode, decompressed));
                     stageChunks();
@@ -128,7 +132,8 @@ final class ChunkReceiver {
                         delta.targetId(),
                         chunk.round(),
                         chunk.endAddress(),
-                        context.getLog().getMaxSyncMillis()));
+                        context.getLog().getMaxSyncMillis(),
+                        sequencer.getDecodeMillis()));
         lastOffer = new Arrival(arrival.peerNode(), chunk.withoutPayload());
         long stagedAddress = target.getStagedAddress(delta);
         if (chunk.payload().isCompressed() && chunk.endAddress() > stagedAddress) {

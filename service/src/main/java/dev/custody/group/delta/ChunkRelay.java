@@ -55,7 +55,8 @@ public final class ChunkRelay {
                                     chunk.delta().targetId(),
                                     chunk.round(),
                                     chunk.endAddress(),
-                                    null));
+                                    null,
+                                    0));
         }
     }
 

@@ -1,8 +1,6 @@
 package dev.custody.group.delta;
 
-import dev.custody.mirror.ChunkPayload;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
-import dev.custody.model.BlockBatch;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.Layers;
 import java.util.Map;
@@ -24,6 +22,7 @@ public final class ChunkSequencer {
     private final NavigableMap<Long, DeltaChunk> chunksByStartAddress = new TreeMap<>();
     private long heldBytes;
     private long lastArrivalMillis;
+    private long decodeMillis;
 
     /** The round in which a chunk was lost. Staging any more of it would move the address to which the sender rewinds. */
     private @Nullable Long brokenRound;
@@ -33,27 +32,30 @@ public final class ChunkSequencer {
     }
 
     /**
-     * Passes on chunks uncompressed, in the order of these calls. A chunk stays compressed if it is malformed, or if its
-     * base is missing, damaged or different here.
+     * Passes on chunks uncompressed, in the order of these calls. A chunk stays compressed if it is malformed, or if one of its
+     * sources is missing, damaged or different here.
      *
      * @param baseLayerId the retained layer of the delta's base, or {@link Layers#EMPTY}
+     * @param stagingLayerId the layer with the delta's committed chunks, or {@link Layers#EMPTY}
      */
-    public void decompressChunk(DeltaChunk chunk, Layers layers, long baseLayerId, Consumer<DeltaChunk> callback) {
+    public void decompressChunk(
+            DeltaChunk chunk, Layers layers, long baseLayerId, long stagingLayerId, Consumer<DeltaChunk> callback) {
+        long arrivalMillis = loop.getMonotonicMillis();
         Consumer<Runnable> slot = arrivals.reserveSlot();
-        Consumer<DeltaChunk> deliver = result -> slot.accept(() -> callback.accept(result));
-        ChunkPayload payload = chunk.payload();
-        Consumer<BlockBatch> decompress = base -> loop.runInBackground(
-                () -> payload.decompressBlocks(base),
-                result -> deliver.accept(result == null ? chunk : chunk.withPayload(result)));
-        if (!payload.isCompressed()) {
-            deliver.accept(chunk);
-        } else if (payload.baseExtents().isEmpty()) {
-            decompress.accept(BlockBatch.EMPTY);
-        } else if (baseLayerId == Layers.EMPTY) {
-            deliver.accept(chunk);
+        Consumer<DeltaChunk> deliver = result -> slot.accept(() -> {
+            decodeMillis = loop.getMonotonicMillis() - arrivalMillis;
+            callback.accept(result);
+        });
+        if (chunk.payload().isCompressed()) {
+            new ChunkDecoding(loop, chunk, deliver).readSources(layers, baseLayerId, stagingLayerId);
         } else {
-            layers.readExtents(baseLayerId, payload.baseExtents(), decompress, _ -> deliver.accept(chunk));
+            deliver.accept(chunk);
         }
+    }
+
+    /** Returns how long {@link #decompressChunk} took for the last chunk that it has passed on. */
+    public long getDecodeMillis() {
+        return decodeMillis;
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.custody.group.delta;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
+import dev.custody.group.delta.DuplicateFinder.Candidates;
 import dev.custody.mirror.ChunkPayload;
 import dev.custody.mirror.link.TrafficClass;
 import dev.custody.model.BlockBatch;
@@ -44,16 +45,18 @@ final class ChunkSource {
     private final Consumer<Chunk> onChunk;
     private final CompletionOrder order = new CompletionOrder();
     private final ChunkEncoder encoder;
+    private final DuplicateFinder duplicates;
     private final long plainEndAddress;
     private final Queue<Reservation> reservations = new ArrayDeque<>();
     private long reservedBytes;
+    private int waitingChunkCount;
     private long readEndAddress;
     private long nextAddress;
 
     /**
      * The source closes itself before it delivers damage or the last chunk.
      *
-     * @param plainEndAddress no chunk that starts below it refers to the base
+     * @param plainEndAddress no chunk that starts below it refers to the base or to other blocks
      */
     ChunkSource(
             TransferScheduler shard,
@@ -61,6 +64,7 @@ final class ChunkSource {
             Layers layers,
             long startAddress,
             long plainEndAddress,
+            DuplicateFinder duplicates,
             Consumer<Chunk> onChunk,
             Consumer<CorruptDataException> onDamage) {
         this.shard = shard;
@@ -68,7 +72,8 @@ final class ChunkSource {
         this.nextAddress = startAddress;
         this.readEndAddress = startAddress;
         this.plainEndAddress = plainEndAddress;
-        this.encoder = new ChunkEncoder(shard.getLoop(), shard.getCompressor(), layers, plan.baseLayerId());
+        this.duplicates = duplicates;
+        this.encoder = new ChunkEncoder(shard.getCompressor(), shard.getEncodingBudget(), layers, plan.baseLayerId(), plan.targetLayerId());
         this.reader = new ChangeReader(
                 layers,
                 plan.baseLayerId(),
@@ -104,6 +109,7 @@ final class ChunkSource {
         reader.close();
         encoder.close();
         order.cancelAll();
+        addWaitingChunks(-waitingChunkCount);
         while (!reservations.isEmpty()) {
             settleReservation(0);
         }
@@ -111,14 +117,23 @@ final class ChunkSource {
 
     private void encodeSlice(BlockSlice slice) {
         Consumer<Runnable> slot = order.reserveSlot();
-        Consumer<ChunkPayload> onPayload = payload -> slot.accept(() -> deliverChunk(slice, payload));
-        boolean isPlain = readEndAddress < plainEndAddress;
+        Candidates candidates = findCandidates(slice);
         readEndAddress = slice.endAddress();
-        if (isPlain) {
-            encoder.encodePlain(slice.blocks(), onPayload);
-        } else {
-            encoder.encodeBlocks(slice.blocks(), onPayload);
+        addWaitingChunks(1);
+        encoder.encodeBlocks(slice.blocks(), candidates, payload -> slot.accept(() -> deliverChunk(slice, payload)));
+    }
+
+    private Candidates findCandidates(BlockSlice slice) {
+        if (readEndAddress < plainEndAddress) {
+            return Candidates.NONE;
         }
+        boolean isOnlyChunk = readEndAddress == 0 && slice.endAddress() == END_ADDRESS;
+        return isOnlyChunk ? Candidates.selectBase(slice.blocks()) : duplicates.findCandidates(slice.blocks());
+    }
+
+    private void addWaitingChunks(int chunkCount) {
+        waitingChunkCount += chunkCount;
+        shard.getEncodingBudget().addWaitingChunks(chunkCount);
     }
 
     private void deliverChunk(BlockSlice slice, ChunkPayload payload) {
@@ -129,6 +144,7 @@ final class ChunkSource {
         var chunk = new Chunk(
                 nextAddress, slice.endAddress(), payload, byteCount, blocks.getDataBlockCount(), chargedBytes);
         nextAddress = slice.endAddress();
+        addWaitingChunks(-1);
         settleReservation(chargedBytes);
         if (nextAddress == END_ADDRESS) {
             close();

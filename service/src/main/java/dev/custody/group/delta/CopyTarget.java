@@ -160,6 +160,11 @@ final class CopyTarget implements ChunkReceiver.Target {
     }
 
     @Override
+    public long findStagingLayerId(Delta delta) {
+        return findBaseLayerId(delta);
+    }
+
+    @Override
     public long getStagedAddress(Delta delta) {
         return getIncoming(delta).endAddress();
     }

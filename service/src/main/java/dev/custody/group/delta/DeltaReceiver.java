@@ -146,6 +146,13 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     }
 
     @Override
+    public long findStagingLayerId(Delta delta) {
+        SnapshotChain destination = context.getCommitted().findDeltaDestination();
+        Staging staging = destination == null ? null : destination.getStaging();
+        return staging != null && staging.delta().targetId().equals(delta.targetId()) ? staging.layerId() : Layers.EMPTY;
+    }
+
+    @Override
     public long getStagedAddress(Delta delta) {
         return Objects.requireNonNull(context.getProposed().findDeltaDestination())
                 .getStagedAddress(delta);

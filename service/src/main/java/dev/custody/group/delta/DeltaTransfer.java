@@ -65,6 +65,7 @@ public final class DeltaTransfer implements Flow {
     private final PeerPath path;
     private final SendWindow window;
     private final WaitMeter waitMeter;
+    private final DuplicateFinder duplicates;
     private final boolean bypassesLog;
     private final boolean sharesPayloads;
     private final Map<Integer, Long> endAddressByStripe = new HashMap<>();
@@ -75,7 +76,7 @@ public final class DeltaTransfer implements Flow {
     private long round;
     private long roundStartAddress;
 
-    /** After a chunk that the standby could not decode, all those sent so far are repeated without the base. */
+    /** After a chunk that the standby could not decode, all those sent so far are repeated without sources. */
     private long plainEndAddress;
 
     private long remainingBlockCount;
@@ -108,6 +109,7 @@ public final class DeltaTransfer implements Flow {
         this.waitMeter = new WaitMeter(loop, shard.getWaitTimes());
         this.round = loop.getRandom().nextLong();
         this.roundStartAddress = startAddress;
+        this.duplicates = new DuplicateFinder(shard.getFingerprintTable());
         this.source = openSource(startAddress);
         ChangeEstimate changes = layers.estimateChanges(plan.baseLayerId(), plan.targetLayerId());
         // The size decides the order of an unprotected group only.
@@ -259,6 +261,7 @@ public final class DeltaTransfer implements Flow {
         abandonChunks();
         window.updateFollowers(0);
         scheduler.removeFlow(this);
+        duplicates.close();
     }
 
     @Override
@@ -324,7 +327,9 @@ public final class DeltaTransfer implements Flow {
     }
 
     private void handleReceipt(ChunkReceipt receipt) {
-        window.recordReceipt(receipt.endAddress());
+        SentChunk chunk = window.recordReceipt(receipt.endAddress(), receipt.decodeMillis());
+        int decodedBytes = chunk != null && chunk.chargedBytes() < chunk.byteCount() ? chunk.byteCount() : 0;
+        shard.getEncodingBudget().recordDecoding(decodedBytes, receipt.decodeMillis());
         if (receipt.syncMillis() != null) {
             window.getFollowers().recordSync(receipt.syncMillis());
         }
@@ -332,6 +337,7 @@ public final class DeltaTransfer implements Flow {
 
     private void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
         long stagedAddress = acknowledgement.stagedAddress();
+        duplicates.setAcknowledgedAddress(stagedAddress);
         remainingBlockCount = Math.max(0, remainingBlockCount - acknowledgeChunks(stagedAddress));
         if (sharesPayloads) {
             // A follower whose payload has timed out is no longer an entry node.
@@ -361,7 +367,7 @@ public final class DeltaTransfer implements Flow {
     }
 
     private ChunkSource openSource(long startAddress) {
-        return new ChunkSource(shard, plan, layers, startAddress, plainEndAddress, this::sendChunk, this::handleDamage);
+        return new ChunkSource(shard, plan, layers, startAddress, plainEndAddress, duplicates, this::sendChunk, this::handleDamage);
     }
 
     private void sendChunk(ChunkSource.Chunk chunk) {

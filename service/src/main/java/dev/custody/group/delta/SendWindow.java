@@ -153,7 +153,8 @@ final class SendWindow {
         addUnreceivedBytes(chunk, chunk.chargedBytes());
     }
 
-    void recordReceipt(long endAddress) {
+    /** Returns the chunk, unless it had a receipt. {@code decodeMillis} is no part of the link's delay. */
+    @Nullable SentChunk recordReceipt(long endAddress, long decodeMillis) {
         SentChunk chunk = unreceivedChunksByEndAddress.remove(endAddress);
         if (chunk != null) {
             receiptMillisByEndAddress.put(endAddress, loop.getMonotonicMillis());
@@ -172,8 +173,9 @@ final class SendWindow {
                             chunk,
                             scheduler.getLinkStatus().chunkLatencyMillis());
             receivedBytes += chunk.chargedBytes();
-            scheduler.recordDelivery(chunk.chargedBytes(), loop.getMonotonicMillis() - chunk.sendMillis());
+            scheduler.recordDelivery(chunk.chargedBytes(), Math.max(0, loop.getMonotonicMillis() - chunk.sendMillis() - decodeMillis));
         }
+        return chunk;
     }
 
     /** Removes the chunks below {@code stagedAddress}, and returns their number of data blocks. */
@@ -183,7 +185,7 @@ final class SendWindow {
         while (!chunks.isEmpty() && chunks.getFirst().endAddress() <= stagedAddress) {
             SentChunk chunk = chunks.removeFirst();
             addUnacknowledgedBytes(-chunk.byteCount());
-            recordReceipt(chunk.endAddress());
+            recordReceipt(chunk.endAddress(), 0);
             stagingMillis =
                     Math.max(stagingMillis, requireNonNull(receiptMillisByEndAddress.remove(chunk.endAddress())));
             followers.recordCommit(chunk.byteCount(), nowMillis - stagingMillis);

@@ -15,13 +15,15 @@ import java.util.function.Predicate;
 /** Starts one shard's transfers under the region's link schedule, and holds what they share. */
 public final class TransferScheduler {
     /** Enough parallel reads for a cold disk, and few enough that a slow one does not hold up the region's window. */
-    private static final int MAX_PENDING_CHUNK_COUNT = 16;
+    static final int MAX_PENDING_CHUNK_COUNT = 16;
 
     private final EventLoop loop;
     private final Network link;
     private final FlowScheduler flowScheduler;
     private final TransferOptions options;
     private final ChunkCompressor compressor;
+    private final EncodingBudget encodingBudget;
+    private final FingerprintTable fingerprintTable;
     private final StagingBudget stagingBudget;
     private final WaitTimes waitTimes = new WaitTimes();
     private final Map<String, PeerPath> paths = new HashMap<>();
@@ -29,12 +31,14 @@ public final class TransferScheduler {
     /** The chunks that are being read or compressed. */
     private int pendingChunkCount;
 
-    public TransferScheduler(EventLoop loop, Network link, FlowScheduler flowScheduler, TransferOptions options) {
+    public TransferScheduler(EventLoop loop, Network link, FlowScheduler flowScheduler, TransferOptions options, EncoderResources encoder) {
         this.loop = loop;
         this.link = link;
         this.flowScheduler = flowScheduler;
         this.options = options;
-        this.compressor = new ChunkCompressor(
+        this.compressor = new ChunkCompressor(loop, encoder.threadCount());
+        this.fingerprintTable = new FingerprintTable(encoder.fingerprintSlotCount());
+        this.encodingBudget = new EncodingBudget(
                 loop,
                 () -> options.assumesSaturatedLink()
                         || flowScheduler.getLinkStatus().saturated());
@@ -106,6 +110,14 @@ public final class TransferScheduler {
 
     ChunkCompressor getCompressor() {
         return compressor;
+    }
+
+    EncodingBudget getEncodingBudget() {
+        return encodingBudget;
+    }
+
+    FingerprintTable getFingerprintTable() {
+        return fingerprintTable;
     }
 
     boolean canStartChunk() {

@@ -25,6 +25,7 @@ final class LinkCapacity {
     private static final long RATE_INTERVAL_MILLIS = LinkDelay.MAX_WINDOW_MILLIS / 4;
 
     private static final long BURST_MILLIS = 50;
+    private static final double SATURATED_FRACTION = 0.9;
 
     private final RateEstimator windowDeliveries = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final LinkDelay delay = new LinkDelay();
@@ -87,10 +88,12 @@ final class LinkCapacity {
         return Math.clamp((long) windowBytes / CHUNKS_PER_WINDOW, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }
 
-    LinkStatus describeLink(boolean isSaturated) {
+    /** Refused credit alone is no saturation, because credit that slow shards hold also fills the window. */
+    LinkStatus describeLink(boolean hasRefusedCredit) {
+        boolean isNearCeiling = windowDeliveries.getBytesPerSecond(updateMillis) >= ceilingBytesPerSecond * SATURATED_FRACTION;
         return new LinkStatus(
                 recentDeliveries.getBytesPerSecond(updateMillis),
-                isSaturated,
+                delay.hasQueue() || (hasRefusedCredit && isNearCeiling),
                 delay.getDelayMillis(),
                 chunkLatency.getMinMillis());
     }

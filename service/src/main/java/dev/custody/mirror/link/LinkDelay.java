@@ -40,6 +40,10 @@ final class LinkDelay {
         return delayMillis;
     }
 
+    boolean hasQueue() {
+        return delayMillis - roundTripMillis >= TARGET_QUEUE_MILLIS / 2;
+    }
+
     long getWindowMillis() {
         return windowMillis;
     }

@@ -6,7 +6,7 @@ import dev.custody.model.Wire;
  * The state of the region's sending direction of the link.
  *
  * @param deliveredBytesPerSecond what the peer region received from all nodes in the last second, after compression
- * @param saturated whether data had to wait for the link in the last half second
+ * @param saturated whether the link has a queue, or carries the configured rate while more data waits
  * @param delayMillis the lowest recent latency of a receipt, which is the round trip and the queue that all flows share
  * @param chunkLatencyMillis the lowest latency of a large chunk in the last seconds, or {@link Long#MAX_VALUE}
  */

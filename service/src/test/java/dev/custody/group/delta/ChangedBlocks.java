@@ -9,32 +9,67 @@ import dev.custody.storage.BlockingQueries;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
-/** Layers between which the first blocks of the first disk have changed to {@code content}. */
+/** Layers between which the first blocks of the first disk have changed. Layer 0 is the base. */
 final class ChangedBlocks implements Layers {
+    private record Content(int blockCount, LongFunction<byte[]> blockSource) {
+        static Content wrapBytes(byte[] bytes) {
+            return new Content(
+                    bytes.length / BLOCK_BYTES,
+                    address -> Arrays.copyOfRange(bytes, (int) address * BLOCK_BYTES, (int) (address + 1) * BLOCK_BYTES));
+        }
+
+        BlockBatch readExtents(List<Extent> extents) {
+            long[] addresses = extents.stream()
+                    .flatMapToLong(extent -> LongStream.range(extent.startAddress(), Math.min(extent.endAddress(), blockCount)))
+                    .toArray();
+            ByteBuffer data = ByteBuffer.allocate(addresses.length * BLOCK_BYTES);
+            LongStream.of(addresses).mapToObj(blockSource).forEach(data::put);
+            return BlockBatch.create(Extent.joinAddresses(LongStream.of(addresses)), data.array());
+        }
+    }
+
     private final EventLoop loop;
-    private final byte[] content;
+    private final Content content;
     private final int blockCount;
-    private byte[] baseContent = new byte[0];
+    private Content baseContent = Content.wrapBytes(new byte[0]);
     private long baseReadBlockCount;
     private long damagedAddress = -1;
+    private double sourceBytesPerMilli = Double.POSITIVE_INFINITY;
+    private double sourceReadEndMillis = Double.NEGATIVE_INFINITY;
 
     ChangedBlocks(EventLoop loop, byte[] content) {
+        this(loop, content.length / BLOCK_BYTES, Content.wrapBytes(content).blockSource());
+    }
+
+    ChangedBlocks(EventLoop loop, int blockCount, LongFunction<byte[]> blockSource) {
         this.loop = loop;
-        this.content = content;
-        this.blockCount = content.length / BLOCK_BYTES;
+        this.content = new Content(blockCount, blockSource);
+        this.blockCount = blockCount;
     }
 
     void setBaseContent(byte[] newBaseContent) {
-        baseContent = newBaseContent;
+        baseContent = Content.wrapBytes(newBaseContent);
+    }
+
+    void setBaseContent(int baseBlockCount, LongFunction<byte[]> blockSource) {
+        baseContent = new Content(baseBlockCount, blockSource);
+    }
+
+    /** Makes the calls of {@link #readExtents} queue at a disk with this rate. */
+    void setSourceReadRate(long bytesPerSecond) {
+        sourceBytesPerMilli = bytesPerSecond / 1000.0;
     }
 
     long getBaseReadBlockCount() {
@@ -64,9 +99,7 @@ final class ChangedBlocks implements Layers {
     public BlockSlice readChanges(
             long baseLayerId, long layerId, long startAddress, long endAddress, int maxBlockCount) {
         int sliceEndAddress = (int) Math.min(startAddress + maxBlockCount, blockCount);
-        BlockBatch blocks = BlockBatch.create(
-                List.of(new Extent(startAddress, sliceEndAddress, false)),
-                Arrays.copyOfRange(content, (int) startAddress * BLOCK_BYTES, sliceEndAddress * BLOCK_BYTES));
+        BlockBatch blocks = content.readExtents(List.of(new Extent(startAddress, sliceEndAddress, false)));
         return new BlockSlice(blocks, sliceEndAddress == blockCount ? endAddress : sliceEndAddress);
     }
 
@@ -127,16 +160,12 @@ final class ChangedBlocks implements Layers {
             List<Extent> extents,
             Consumer<BlockBatch> onBlocks,
             Consumer<CorruptDataException> onDamage) {
-        baseReadBlockCount += Extent.countBlocks(extents);
-        List<Extent> dataExtents = extents.stream()
-                .filter(extent -> extent.endAddress() * BLOCK_BYTES <= baseContent.length)
-                .toList();
-        var data = new ByteArrayOutputStream();
-        for (Extent extent : dataExtents) {
-            data.write(
-                    baseContent, (int) extent.startAddress() * BLOCK_BYTES, (int) extent.countBlocks() * BLOCK_BYTES);
-        }
-        loop.runInBackground(() -> BlockBatch.create(dataExtents, data.toByteArray()), onBlocks);
+        baseReadBlockCount += layerId == 0 ? Extent.countBlocks(extents) : 0;
+        long nowMillis = loop.getMonotonicMillis();
+        sourceReadEndMillis = Math.max(sourceReadEndMillis, (double) nowMillis) + Extent.countBlocks(extents) * BLOCK_BYTES / sourceBytesPerMilli;
+        loop.schedule(
+                Duration.ofMillis((long) sourceReadEndMillis - nowMillis),
+                () -> loop.runInBackground(() -> (layerId == 0 ? baseContent : content).readExtents(extents), onBlocks));
     }
 
     @Override

@@ -23,9 +23,7 @@ class ChunkEncoderTest {
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private final byte[] baseContent = generateContent();
     private final ChangedBlocks layers = new ChangedBlocks(loop, new byte[0]);
-    private boolean isLinkSaturated = true;
-    private final ChunkEncoder encoder =
-            new ChunkEncoder(loop, new ChunkCompressor(loop, () -> isLinkSaturated), layers, 0);
+    private final ChunkEncoder encoder = new ChunkEncoder(new ChunkCompressor(loop, 4), new EncodingBudget(loop, () -> false), layers, 0, 1);
 
     ChunkEncoderTest() {
         layers.setBaseContent(baseContent);
@@ -37,25 +35,15 @@ class ChunkEncoderTest {
     }
 
     @Test
-    void readsNothingWhileLinkHasRoom() {
-        isLinkSaturated = false;
+    void samplesOnlyAfterChunkWithoutGain() {
+        encodeContent(baseContent);
+        long sampleBlockCount = layers.getBaseReadBlockCount() - BLOCK_COUNT;
 
-        assertThat(encodeContent(baseContent).isCompressed()).isFalse();
-        assertThat(layers.getBaseReadBlockCount()).isZero();
-    }
+        encodeContent(baseContent);
+        encodeContent(generateContent());
+        encodeContent(generateContent());
 
-    @Test
-    void usesBaseLongerAfterEachReturnOfSaturation() {
-        for (int holdSeconds : List.of(4, 8, 16, 16)) {
-            isLinkSaturated = true;
-            encodeContent(baseContent);
-            isLinkSaturated = false;
-
-            scheduler.runFor(Duration.ofSeconds(holdSeconds - 1));
-            assertThat(encodeContent(baseContent).isCompressed()).isTrue();
-            scheduler.runFor(Duration.ofSeconds(1));
-            assertThat(encodeContent(baseContent).isCompressed()).isFalse();
-        }
+        assertThat(layers.getBaseReadBlockCount()).isEqualTo(3L * BLOCK_COUNT + 2 * sampleBlockCount);
     }
 
     @Test
@@ -73,7 +61,7 @@ class ChunkEncoderTest {
 
     @Test
     void startsNoReadAfterClose() {
-        encoder.encodeBlocks(BlockBatch.create(EXTENTS, baseContent), _ -> {});
+        startEncoding(baseContent);
         long sampleBlockCount = layers.getBaseReadBlockCount();
 
         encoder.close();
@@ -83,10 +71,16 @@ class ChunkEncoderTest {
     }
 
     private ChunkPayload encodeContent(byte[] content) {
-        CompletableFuture<ChunkPayload> payload = new CompletableFuture<>();
-        encoder.encodeBlocks(BlockBatch.create(EXTENTS, content), payload::complete);
+        CompletableFuture<ChunkPayload> payload = startEncoding(content);
         scheduler.runUntil("the chunk is encoded", payload::isDone, Duration.ofSeconds(1));
         return payload.join();
+    }
+
+    private CompletableFuture<ChunkPayload> startEncoding(byte[] content) {
+        CompletableFuture<ChunkPayload> payload = new CompletableFuture<>();
+        BlockBatch blocks = BlockBatch.create(EXTENTS, content);
+        encoder.encodeBlocks(blocks, DuplicateFinder.Candidates.selectBase(blocks), payload::complete);
+        return payload;
     }
 
     private byte[] generateContent() {

@@ -55,7 +55,7 @@ class DeltaTransferTest {
         fabric.setDropFilter(
                 message -> message instanceof DeltaChunk chunk && sentChunks.add(chunk) && isLost.test(chunk));
         receiverLink.registerHandler(
-                DeltaChunk.class, (_, chunk) -> sequencer.decompressChunk(chunk, layers, 0, this::stageChunk));
+                DeltaChunk.class, (_, chunk) -> sequencer.decompressChunk(chunk, layers, 0, 1, this::stageChunk));
     }
 
     @Test
@@ -134,7 +134,7 @@ class DeltaTransferTest {
         FlowScheduler flows = new LinkCoordinator(loop, () -> 1_000_000).attachShard(0, loop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
         DeltaTransfer transfer = new TransferScheduler(
-                        loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES, false))
+                        loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES, false), EncoderResources.SMALL)
                 .startTransfer(
                         new DeltaTransfer.Plan(GROUP_ID, delta, 0, 1, TARGET, "south-1"),
                         stagedAddress,
@@ -149,7 +149,7 @@ class DeltaTransferTest {
     }
 
     private void stageChunk(DeltaChunk chunk) {
-        receiverLink.send("north-1", new ChunkReceipt(GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress(), null));
+        receiverLink.send("north-1", new ChunkReceipt(GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress(), null, 0));
         boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
         for (DeltaChunk next = sequencer.pollChunk(stagedAddress);
                 next != null;

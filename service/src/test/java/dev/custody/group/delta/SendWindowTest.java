@@ -25,7 +25,7 @@ class SendWindowTest {
         SendWindow window = createWindow(16 * MIB);
         assertThat(fillWindow(window)).isEqualTo(1);
 
-        window.recordReceipt(1);
+        window.recordReceipt(1, 0);
 
         assertThat(window.getAvailableBytes()).isEqualTo(2 * MIB);
     }
@@ -35,8 +35,8 @@ class SendWindowTest {
         SendWindow window = createWindow(PeerPath.MAX_UNACKNOWLEDGED_BYTES);
         assertThat(fillWindow(window)).isEqualTo(4);
 
-        window.recordReceipt(1);
-        window.recordReceipt(2);
+        window.recordReceipt(1, 0);
+        window.recordReceipt(2, 0);
         assertThat(window.getAvailableBytes()).isGreaterThan(2 * MIB);
 
         scheduler.runFor(Duration.ofMillis(250));

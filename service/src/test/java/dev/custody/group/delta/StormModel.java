@@ -366,7 +366,7 @@ final class StormModel {
                         return;
                     }
                     heldChunksByStartAddress.put(arrival.endAddress() - arrival.byteCount(), arrival);
-                    runAfterPropagation(() -> window.recordReceipt(arrival.endAddress()));
+                    runAfterPropagation(() -> window.recordReceipt(arrival.endAddress(), 0));
                     continue;
                 }
                 int byteCount = chunk.byteCount();
