@@ -320,6 +320,10 @@ public final class DeltaTransfer implements Flow {
         }
         // The pause in commits after an entry node's failure inflates the stall timeout.
         String nodeName = window.getRoutes().getNodeName(oldest.routeIndex());
+        if (!entryNodes.contains(nodeName) && !link.isReachable(nodeName)) {
+            // The commits that follow the node's removal say nothing about the chunks that it has lost.
+            return loop.getMonotonicMillis() - lastProbeMillis >= FAILED_ENTRY_PROBE_INTERVAL_MILLIS;
+        }
         boolean isUsable = entryNodes.contains(nodeName) && link.isReachable(nodeName);
         return isUsable
                 ? silentMillis >= Math.max(PROBE_INTERVAL_MILLIS, path.getStallTimeoutMillis())
