@@ -134,7 +134,7 @@ final class OperationsSimulation implements SeededRun {
         checkGroup(CLONE_NAME, null);
         checkGroup(DRILL_NAME, origin);
         if (monitors.stream()
-                        .mapToInt(monitor -> monitor.checkTakeovers(spec.autoTakeoverMillis()))
+                        .mapToInt(monitor -> monitor.checkTakeovers(spec.autoTakeoverMillis(), sites))
                         .sum()
                 > 0) {
             completedActions.add("AUTOMATIC_TAKEOVER");

@@ -99,6 +99,7 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
                 .forEach(job -> expectedIds.add(getResult(job).backupId()));
         expectedIds.addAll(listTargetIds(peer.listDoneJobs(JobAction.COPY_BACKUP)));
         expectedIds.removeAll(listTargetIds(local.listDoneJobs(JobAction.DELETE_BACKUP)));
+        expectedIds.addAll(listKeptBranchIds());
         Set<String> allowedIds = new HashSet<>(expectedIds);
         peer.listDoneJobs(JobAction.RESYNC, JobAction.RESEED, JobAction.CREATE_BACKUP)
                 .forEach(job -> allowedIds.add(getResult(job).backupId()));
@@ -114,6 +115,19 @@ record RequestOracle(RegionRecord local, RegionRecord peer, BackupCatalog backup
                 .as("backups of %s", describeGroup())
                 .matches(ids -> ids.containsAll(expectedIds), "has all of " + expectedIds)
                 .isSubsetOf(allowedIds);
+    }
+
+    /** A branch that is kept again after its backup's deletion gets the same ID, so the later request decides. */
+    private Set<String> listKeptBranchIds() {
+        Set<String> keptIds = new HashSet<>();
+        for (HistoryEvent event : local.detail().history()) {
+            if (event.action().equals("keep_branch")) {
+                keptIds.add(getResult(local.getJob(event.requestId())).backupId());
+            } else if (event.action().equals("delete_backup")) {
+                keptIds.remove(getTarget(local.getJob(event.requestId())).backupId());
+            }
+        }
+        return keptIds;
     }
 
     /** A branch is the last copy of a backup that the peer deleted before it had copied it. */
