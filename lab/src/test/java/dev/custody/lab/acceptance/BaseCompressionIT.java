@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class BaseCompressionIT {
-    /** Far above the few MiB of plain chunks that are sent before the link is known to be saturated. */
+    /** Far above the few MiB that go uncompressed if the encoder is slow while its JVM warms up. */
     private static final int DATA_BYTES = 64 << 20;
 
     private static final int REQUEST_BYTES = 16 << 20;

@@ -64,8 +64,9 @@ final class ChunkEncoder {
             callback.accept(ChunkPayload.createUncompressed(blocks));
             return;
         }
+        Runnable recordEnd = budget.startEncoding(blocks.getByteCount());
         Consumer<ChunkPayload> onPayload = payload -> {
-            budget.recordEncoding(blocks.getByteCount());
+            recordEnd.run();
             callback.accept(payload);
         };
         readUsefulBase(

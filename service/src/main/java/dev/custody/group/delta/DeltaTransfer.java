@@ -322,7 +322,7 @@ public final class DeltaTransfer implements Flow {
         String nodeName = window.getRoutes().getNodeName(oldest.routeIndex());
         if (!entryNodes.contains(nodeName) && !link.isReachable(nodeName)) {
             // The commits that follow the node's removal say nothing about the chunks that it has lost.
-            return loop.getMonotonicMillis() - lastProbeMillis >= FAILED_ENTRY_PROBE_INTERVAL_MILLIS;
+            return true;
         }
         boolean isUsable = entryNodes.contains(nodeName) && link.isReachable(nodeName);
         return isUsable

@@ -71,15 +71,18 @@ final class EncodingBudget {
         waitingChunkCount += chunkCount;
     }
 
-    /** Records that the encoder has finished with acquired bytes, whether or not they shrank. */
-    void recordEncoding(int byteCount) {
-        encoder.addCompletedBytes(byteCount);
+    /** Starts to time the encoding of acquired bytes. The result records its end, whether or not they shrank. */
+    Runnable startEncoding(int byteCount) {
+        long startMillis = loop.getMonotonicMillis();
+        return () -> encoder.addCompletedChunk(byteCount, loop.getMonotonicMillis() - startMillis);
     }
 
     /** Records how long a chunk waited for its own decoding or that of an earlier chunk. */
     void recordDecoding(int decodedBytes, long decodeMillis) {
         advanceTime();
-        decoder.addCompletedBytes(decodedBytes);
+        if (decodedBytes > 0) {
+ decoder.addCompletedChunk(decodedBytes, decodeMillis);
+}
         if (decodeMillis >= MIN_BACKLOG_DECODE_MILLIS) {
             decoderBacklogEndMillis = updateMillis + Math.min(decodeMillis, INTERVAL_MILLIS);
         }
@@ -107,6 +110,7 @@ final class EncodingBudget {
             capacityBytesPerMilli = Math.max(capacity.getAsDouble(), MIN_BYTES_PER_MILLI);
             lastLimitedMillis = nowMillis;
         } else {
+            capacityBytesPerMilli = Math.max(capacityBytesPerMilli, Math.min(encoder.getSerialBytesPerMilli(), decoder.getSerialBytesPerMilli()));
             double exponent = StrictMath.pow((nowMillis - lastLimitedMillis) / FIRST_DOUBLING_MILLIS, 3);
             factor = STEADY_FACTOR * StrictMath.pow(2, exponent);
         }

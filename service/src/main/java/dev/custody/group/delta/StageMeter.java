@@ -12,6 +12,8 @@ final class StageMeter {
 
     private long backlogMillis;
     private long completedBytes;
+    private long latencySumMillis;
+    private double serialBytesPerMilli = Double.POSITIVE_INFINITY;
     private int intervalCount;
     private double rateSum;
     private OptionalDouble capacity = OptionalDouble.empty();
@@ -20,8 +22,14 @@ final class StageMeter {
         backlogMillis += millis;
     }
 
-    void addCompletedBytes(long byteCount) {
+    void addCompletedChunk(long byteCount, long latencyMillis) {
         completedBytes += byteCount;
+        latencySumMillis += latencyMillis;
+    }
+
+    /** Returns the rate at which a recent chunk passed the stage. It is a lower bound on the capacity, and needs no backlog. */
+    double getSerialBytesPerMilli() {
+        return serialBytesPerMilli;
     }
 
     /** Returns the capacity in bytes per millisecond, from when a backlog has lasted long enough until it ends. */
@@ -34,7 +42,11 @@ final class StageMeter {
                 setCapacity(OptionalDouble.of(rateSum / intervalCount));
             }
         }
+        if (completedBytes > 0) {
+            serialBytesPerMilli = (double) completedBytes / Math.max(1, latencySumMillis);
+        }
         backlogMillis = 0;
+        latencySumMillis = 0;
         completedBytes = 0;
         return capacity;
     }
