@@ -320,7 +320,7 @@ public final class DeltaTransfer implements Flow {
         }
         // The pause in commits after an entry node's failure inflates the stall timeout.
         String nodeName = window.getRoutes().getNodeName(oldest.routeIndex());
-        if (!entryNodes.contains(nodeName) && !link.isReachable(nodeName)) {
+        if (!entryNodes.contains(nodeName) && loop.getMonotonicMillis() - oldest.sendMillis() >= PROBE_INTERVAL_MILLIS) {
             // The commits that follow the node's removal say nothing about the chunks that it has lost.
             return true;
         }
