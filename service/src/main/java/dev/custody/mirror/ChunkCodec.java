@@ -145,7 +145,8 @@ public final class ChunkCodec {
         if (encoding == null) {
             return payload.blocks();
         }
-        int headerBytes = encoding.length < Integer.BYTES ? -1 : ByteBuffer.wrap(encoding).getInt();
+        int headerBytes =
+                encoding.length < Integer.BYTES ? -1 : ByteBuffer.wrap(encoding).getInt();
         if (headerBytes < 0 || headerBytes > encoding.length - Integer.BYTES) {
             return null;
         }
@@ -154,7 +155,8 @@ public final class ChunkCodec {
                 BlockBuffer referencedData = referenced.retainData()) {
             var sources = new Sources(baseData.getContent(), referencedData.getContent());
             var header = ChunkHeader.parseBytes(decompressFrame(encoding, Integer.BYTES, segmentOffset, NO_DICTIONARY));
-            byte[] segments = decompressFrame(encoding, segmentOffset, encoding.length, sources.buildDictionary(header));
+            byte[] segments =
+                    decompressFrame(encoding, segmentOffset, encoding.length, sources.buildDictionary(header));
             return segments.length == header.countCarriedBytes()
                     ? assembleBlocks(header, sources, ByteBuffer.wrap(segments))
                     : null;

@@ -16,7 +16,9 @@ record ChunkHeader(byte[] index, int checksum, long[] masks, int[] sourceIndexes
     static ChunkHeader parseBytes(byte[] bytes) {
         ByteBuffer input = ByteBuffer.wrap(bytes);
         int blockCount = bytes.length < Integer.BYTES ? -1 : input.getInt();
-        if (blockCount < 0 || blockCount > ChunkCodec.MAX_BLOCK_COUNT || bytes.length < computeIndexOffset(blockCount)) {
+        if (blockCount < 0
+                || blockCount > ChunkCodec.MAX_BLOCK_COUNT
+                || bytes.length < computeIndexOffset(blockCount)) {
             throw new IllegalArgumentException(
                     "chunk header of length=%d has blockCount=%d".formatted(bytes.length, blockCount));
         }

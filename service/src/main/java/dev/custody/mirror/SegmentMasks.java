@@ -39,10 +39,10 @@ public final class SegmentMasks {
         return Long.bitCount(mask) * SEGMENT_BYTES;
     }
 
-    /** Appends the selected segments of a block to the heap buffer {@code packed}. */
+    /** Appends the selected segments of a block to {@code packed}. */
     static void gatherSegments(ByteBuffer blocks, int blockIndex, long mask, ByteBuffer packed) {
         forEachRun(mask, (offset, length) -> {
-            blocks.get(blockIndex * BLOCK_BYTES + offset, packed.array(), packed.position(), length);
+            packed.put(packed.position(), blocks, blockIndex * BLOCK_BYTES + offset, length);
             packed.position(packed.position() + length);
         });
     }
@@ -50,7 +50,7 @@ public final class SegmentMasks {
     /** The inverse of {@link #gatherSegments}. */
     static void scatterSegments(ByteBuffer blocks, int blockIndex, long mask, ByteBuffer packed) {
         forEachRun(mask, (offset, length) -> {
-            blocks.put(blockIndex * BLOCK_BYTES + offset, packed.array(), packed.position(), length);
+            blocks.put(blockIndex * BLOCK_BYTES + offset, packed, packed.position(), length);
             packed.position(packed.position() + length);
         });
     }

@@ -217,7 +217,9 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 linkNetwork,
                 linkCoordinator.attachShard(shardIndex, loop, regionNetwork),
                 TransferOptions.DEFAULT,
-                EncoderResources.computeForMachine(Runtime.getRuntime().availableProcessors(), Runtime.getRuntime().maxMemory()));
+                EncoderResources.computeForMachine(
+                        Runtime.getRuntime().availableProcessors(),
+                        Runtime.getRuntime().maxMemory()));
         Shard shard = new Shard(context, store, transfers, branchLoad);
         shard.start();
         instruments.probeLoop(loop);

@@ -38,7 +38,8 @@ class ChunkCodecTest {
         byte[] bytes = blocks.getBytes().clone();
         bytes[bytes.length - 1] = 1;
 
-        assertThat(decompressFrame(encodePlain(BlockBatch.wrap(bytes)).encoding())).isNull();
+        assertThat(decompressFrame(encodePlain(BlockBatch.wrap(bytes)).encoding()))
+                .isNull();
     }
 
     @Test
@@ -59,8 +60,7 @@ class ChunkCodecTest {
     void refusesFrameThatExpandsBeyondAnyChunk() {
         BlockBatch oversized = BlockBatch.create(List.of(new Extent(0, 2048, false)), new byte[2048 * BLOCK_BYTES]);
 
-        assertThat(decompressFrame(encodePlain(oversized).encoding()))
-                .isNull();
+        assertThat(decompressFrame(encodePlain(oversized).encoding())).isNull();
     }
 
     @ParameterizedTest
@@ -76,8 +76,10 @@ class ChunkCodecTest {
         ChunkPayload payload = ChunkCodec.encodeBlocks(changed, base, BlockBatch.EMPTY);
 
         assertThat(payload.getByteCount()).isLessThan(data.length / 20);
-        assertThat(ChunkCodec.decodeBlocks(payload, base, BlockBatch.EMPTY).getBytes()).isEqualTo(changed.getBytes());
-        assertThat(ChunkCodec.decodeBlocks(payload, BlockBatch.EMPTY, BlockBatch.EMPTY)).isNull();
+        assertThat(ChunkCodec.decodeBlocks(payload, base, BlockBatch.EMPTY).getBytes())
+                .isEqualTo(changed.getBytes());
+        assertThat(ChunkCodec.decodeBlocks(payload, BlockBatch.EMPTY, BlockBatch.EMPTY))
+                .isNull();
     }
 
     @Test
@@ -120,19 +122,25 @@ class ChunkCodecTest {
 
         ChunkPayload reference = ChunkCodec.encodeBlocks(block, BlockBatch.EMPTY, block);
 
-        assertThat(ChunkCodec.decodeBlocks(reference, BlockBatch.EMPTY, block).getBytes()).isEqualTo(block.getBytes());
-        assertThat(ChunkCodec.decodeBlocks(reference, BlockBatch.EMPTY, colliding)).isNull();
-        assertThat(ChunkCodec.encodeBlocks(block, BlockBatch.EMPTY, colliding).referencedExtents()).isEmpty();
+        assertThat(ChunkCodec.decodeBlocks(reference, BlockBatch.EMPTY, block).getBytes())
+                .isEqualTo(block.getBytes());
+        assertThat(ChunkCodec.decodeBlocks(reference, BlockBatch.EMPTY, colliding))
+                .isNull();
+        assertThat(ChunkCodec.encodeBlocks(block, BlockBatch.EMPTY, colliding).referencedExtents())
+                .isEmpty();
     }
 
     @Test
     void keepsLostBlockMarkersApartFromEqualData() {
         BlockBatch marker = createBatch(generateData(1)).withLostBlocks(List.of(0L));
-        BlockBatch data = createBatch(Arrays.copyOfRange(marker.getBytes(), marker.getDataOffset(0), marker.getByteCount()));
+        BlockBatch data =
+                createBatch(Arrays.copyOfRange(marker.getBytes(), marker.getDataOffset(0), marker.getByteCount()));
 
-        assertThat(ChunkCodec.decodeBlocks(ChunkCodec.encodeBlocks(marker, data, data), data, BlockBatch.EMPTY).listLostAddresses())
+        assertThat(ChunkCodec.decodeBlocks(ChunkCodec.encodeBlocks(marker, data, data), data, BlockBatch.EMPTY)
+                        .listLostAddresses())
                 .containsExactly(0L);
-        assertThat(ChunkCodec.decodeBlocks(ChunkCodec.encodeBlocks(data, marker, marker), marker, BlockBatch.EMPTY).listLostAddresses())
+        assertThat(ChunkCodec.decodeBlocks(ChunkCodec.encodeBlocks(data, marker, marker), marker, BlockBatch.EMPTY)
+                        .listLostAddresses())
                 .isEmpty();
     }
 
@@ -150,9 +158,12 @@ class ChunkCodecTest {
 
             BlockBatch usedBase = readBlocks(disk, payload.baseExtents());
             BlockBatch referenced = readBlocks(disk, payload.referencedExtents());
-            assertThat(ChunkCodec.decodeBlocks(payload, usedBase, referenced).getBytes()).isEqualTo(changed.getBytes());
+            assertThat(ChunkCodec.decodeBlocks(payload, usedBase, referenced).getBytes())
+                    .isEqualTo(changed.getBytes());
             for (int mutationIndex = 0; payload.isCompressed() && mutationIndex < 100; mutationIndex++) {
-                byte[] encoding = random.nextBoolean() ? mutateBytes(payload.encoding(), random) : mutateHeader(payload.encoding(), random);
+                byte[] encoding = random.nextBoolean()
+                        ? mutateBytes(payload.encoding(), random)
+                        : mutateHeader(payload.encoding(), random);
                 BlockBatch decoded = ChunkCodec.decodeBlocks(wrapEncoding(encoding), usedBase, referenced);
                 assertThat(decoded == null || Arrays.equals(decoded.getBytes(), changed.getBytes()))
                         .as("chunkIndex=%d, mutationIndex=%d", chunkIndex, mutationIndex)
@@ -195,8 +206,11 @@ class ChunkCodecTest {
 
     private static List<Extent> drawExtents(Random random, boolean includesZeroExtents) {
         List<Extent> extents = new ArrayList<>();
-        for (int address = random.nextInt(3); address < 58; address = (int) extents.getLast().endAddress() + random.nextInt(3)) {
-            extents.add(new Extent(address, address + random.nextLong(1, 7), includesZeroExtents && random.nextInt(5) == 0));
+        for (int address = random.nextInt(3);
+                address < 58;
+                address = (int) extents.getLast().endAddress() + random.nextInt(3)) {
+            extents.add(new Extent(
+                    address, address + random.nextLong(1, 7), includesZeroExtents && random.nextInt(5) == 0));
         }
         return extents;
     }
@@ -208,7 +222,8 @@ class ChunkCodecTest {
             int length = random.nextInt(BLOCK_BYTES);
             switch (random.nextInt(4)) {
                 case 0 -> System.arraycopy(disk, random.nextInt(64) * BLOCK_BYTES, edited, offset, BLOCK_BYTES);
-                case 1 -> System.arraycopy(disk, offset, edited, offset + random.nextInt(BLOCK_BYTES - length + 1), length);
+                case 1 ->
+                    System.arraycopy(disk, offset, edited, offset + random.nextInt(BLOCK_BYTES - length + 1), length);
                 case 2 -> Arrays.fill(edited, offset, offset + BLOCK_BYTES, (byte) length);
                 default -> {}
             }
@@ -220,14 +235,17 @@ class ChunkCodecTest {
         ByteBuffer data = ByteBuffer.allocate(disk.length);
         extents.stream()
                 .filter(extent -> !extent.zero())
-                .forEach(extent -> data.put(disk, (int) extent.startAddress() * BLOCK_BYTES, (int) extent.countBlocks() * BLOCK_BYTES));
+                .forEach(extent -> data.put(
+                        disk, (int) extent.startAddress() * BLOCK_BYTES, (int) extent.countBlocks() * BLOCK_BYTES));
         return BlockBatch.create(extents, Arrays.copyOf(data.array(), data.position()));
     }
 
     private static byte[] mutateBytes(byte[] bytes, Random random) {
-        byte[] mutated = Arrays.copyOf(bytes, random.nextInt(8) == 0 ? random.nextInt(1, 2 * bytes.length) : bytes.length);
+        byte[] mutated =
+                Arrays.copyOf(bytes, random.nextInt(8) == 0 ? random.nextInt(1, 2 * bytes.length) : bytes.length);
         // Lengths and counts are near the start.
-        mutated[random.nextInt(random.nextBoolean() ? mutated.length : Math.min(16, mutated.length))] = (byte) random.nextInt();
+        mutated[random.nextInt(random.nextBoolean() ? mutated.length : Math.min(16, mutated.length))] =
+                (byte) random.nextInt();
         return mutated;
     }
 
@@ -237,7 +255,11 @@ class ChunkCodecTest {
         byte[] frame = new byte[input.getInt()];
         input.get(frame);
         byte[] mutated = Zstd.compress(mutateBytes(Zstd.decompress(frame), random));
-        return ByteBuffer.allocate(Integer.BYTES + mutated.length + input.remaining()).putInt(mutated.length).put(mutated).put(input).array();
+        return ByteBuffer.allocate(Integer.BYTES + mutated.length + input.remaining())
+                .putInt(mutated.length)
+                .put(mutated)
+                .put(input)
+                .array();
     }
 
     private static ChunkPayload encodePlain(BlockBatch batch) {

@@ -75,7 +75,8 @@ class BlockReferenceTest {
         awaitReferences(2 * DISTINCT_BLOCK_COUNT);
 
         StoredBlocks.flipBlockEverywhere(
-                List.of(pair.findPrimary(damagesSender ? pair.north : pair.south)), Arrays.copyOf(content, BLOCK_BYTES));
+                List.of(pair.findPrimary(damagesSender ? pair.north : pair.south)),
+                Arrays.copyOf(content, BLOCK_BYTES));
         pair.awaitMirrored();
 
         assertThat(plainRequestCount == 0).isEqualTo(damagesSender);
@@ -90,17 +91,17 @@ class BlockReferenceTest {
         pair.link.setFaultProbabilities(0.02, 0.05, 0.05);
 
         Site site = seed % 2 == 0 ? pair.north : pair.south;
-            writeBlocks(pair.north);
-            awaitReferences(random.nextInt(1, 60));
-            SimulatedNode primary = pair.findPrimary(site);
-            primary.crash();
-            pair.scheduler.runFor(Duration.ofMillis(random.nextInt(2) * 3_000L));
-            long crashReferenceCount = referenceCount;
-            primary.start();
-            site.awaitFullReplication();
-            pair.awaitMirrored();
+        writeBlocks(pair.north);
+        awaitReferences(random.nextInt(1, 60));
+        SimulatedNode primary = pair.findPrimary(site);
+        primary.crash();
+        pair.scheduler.runFor(Duration.ofMillis(random.nextInt(2) * 3_000L));
+        long crashReferenceCount = referenceCount;
+        primary.start();
+        site.awaitFullReplication();
+        pair.awaitMirrored();
 
-            assertThat(referenceCount).as("references after the crash").isGreaterThan(crashReferenceCount);
+        assertThat(referenceCount).as("references after the crash").isGreaterThan(crashReferenceCount);
         assertThat(plainRequestCount).isZero();
         checkContent(pair.south);
     }
@@ -133,13 +134,19 @@ class BlockReferenceTest {
 
     private void awaitReferences(int blockCount) {
         long expectedCount = referenceCount + blockCount;
-        pair.scheduler.runUntil("chunks refer to earlier blocks", () -> referenceCount >= expectedCount, Site.RECOVERY_TIMEOUT);
+        pair.scheduler.runUntil(
+                "chunks refer to earlier blocks", () -> referenceCount >= expectedCount, Site.RECOVERY_TIMEOUT);
     }
 
     private void writeBlocks(Site site) {
         pair.scheduler.getRandom().nextBytes(content);
         for (int blockIndex = DISTINCT_BLOCK_COUNT; blockIndex < BLOCK_COUNT; blockIndex++) {
-            System.arraycopy(content, blockIndex % DISTINCT_BLOCK_COUNT * BLOCK_BYTES, content, blockIndex * BLOCK_BYTES, BLOCK_BYTES);
+            System.arraycopy(
+                    content,
+                    blockIndex % DISTINCT_BLOCK_COUNT * BLOCK_BYTES,
+                    content,
+                    blockIndex * BLOCK_BYTES,
+                    BLOCK_BYTES);
         }
         pair.awaitWrite(pair.startWrite(site, 0, content.clone()));
     }

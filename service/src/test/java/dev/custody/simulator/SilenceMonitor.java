@@ -31,7 +31,11 @@ final class SilenceMonitor {
 
     /** {@code periodMillis} is null if the spec has no automatic takeover. Returns the number of takeovers. */
     int checkTakeovers(Long periodMillis, List<Site> sites) {
-        List<Long> creationEpochs = sites.stream().flatMap(region -> region.awaitDetail(groupName).history().stream()).filter(event -> event.action().equals("create")).map(HistoryEvent::epoch).toList();
+        List<Long> creationEpochs = sites.stream()
+                .flatMap(region -> region.awaitDetail(groupName).history().stream())
+                .filter(event -> event.action().equals("create"))
+                .map(HistoryEvent::epoch)
+                .toList();
         List<HistoryEvent> takeovers = site.awaitDetail(groupName).history().stream()
                 .filter(event ->
                         event.operator().equals(AuditEvent.AUTOMATIC_ACTOR) && !RequestOracle.isAutomaticRelease(event))
@@ -40,8 +44,12 @@ final class SilenceMonitor {
             HistoryEvent takeover = takeovers.get(index);
             assertThat(periodMillis).as("period that allowed %s", takeover).isNotNull();
             // The takeovers of a deleted group do not count for a later group of its name.
-            long creationEpoch = creationEpochs.stream().filter(epoch -> epoch < takeover.epoch()).reduce(0L, Math::max);
-            long doublingCount = takeovers.subList(0, index).stream().filter(earlier -> earlier.epoch() > creationEpoch).count();
+            long creationEpoch = creationEpochs.stream()
+                    .filter(epoch -> epoch < takeover.epoch())
+                    .reduce(0L, Math::max);
+            long doublingCount = takeovers.subList(0, index).stream()
+                    .filter(earlier -> earlier.epoch() > creationEpoch)
+                    .count();
             long silenceStartMillis = takeover.timeMillis() - (periodMillis << doublingCount) + TICK_MILLIS;
             assertThat(contacts)
                     .as("contacts during the silence before %s", takeover)

@@ -20,7 +20,9 @@ final class BaseSample {
         // An odd stride reaches every position within database pages of 2 or 4 blocks.
         int stride = Math.max(MIN_STRIDE, Math.ceilDiv(addresses.length, MAX_BLOCK_COUNT)) | 1;
         return Extent.joinAddresses(IntStream.iterate(
-                        Math.min(stride, addresses.length) / 2, index -> index < addresses.length, index -> index + stride)
+                        Math.min(stride, addresses.length) / 2,
+                        index -> index < addresses.length,
+                        index -> index + stride)
                 .mapToLong(index -> addresses[index]));
     }
 

@@ -50,11 +50,14 @@ final class ChunkEncoder {
     private boolean needsSample = true;
     private boolean closed;
 
-    ChunkEncoder(ChunkCompressor compressor, EncodingBudget budget, Layers layers, long baseLayerId, long targetLayerId) {
+    ChunkEncoder(
+            ChunkCompressor compressor, EncodingBudget budget, Layers layers, long baseLayerId, long targetLayerId) {
         this.compressor = compressor;
         this.budget = budget;
         this.layers = layers;
-        this.baseLayerId = baseLayerId;
+        boolean hasBaseData = baseLayerId != Layers.EMPTY
+                && layers.estimateChanges(Layers.EMPTY, baseLayerId).dataBlockCount() > 0;
+        this.baseLayerId = hasBaseData ? baseLayerId : Layers.EMPTY;
         this.targetLayerId = targetLayerId;
     }
 

@@ -73,7 +73,8 @@ final class ChunkSource {
         this.readEndAddress = startAddress;
         this.plainEndAddress = plainEndAddress;
         this.duplicates = duplicates;
-        this.encoder = new ChunkEncoder(shard.getCompressor(), shard.getEncodingBudget(), layers, plan.baseLayerId(), plan.targetLayerId());
+        this.encoder = new ChunkEncoder(
+                shard.getCompressor(), shard.getEncodingBudget(), layers, plan.baseLayerId(), plan.targetLayerId());
         this.reader = new ChangeReader(
                 layers,
                 plan.baseLayerId(),

@@ -149,7 +149,9 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     public long findStagingLayerId(Delta delta) {
         SnapshotChain destination = context.getCommitted().findDeltaDestination();
         Staging staging = destination == null ? null : destination.getStaging();
-        return staging != null && staging.delta().targetId().equals(delta.targetId()) ? staging.layerId() : Layers.EMPTY;
+        return staging != null && staging.delta().targetId().equals(delta.targetId())
+                ? staging.layerId()
+                : Layers.EMPTY;
     }
 
     @Override

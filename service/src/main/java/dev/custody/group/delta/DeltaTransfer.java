@@ -320,7 +320,8 @@ public final class DeltaTransfer implements Flow {
         }
         // The pause in commits after an entry node's failure inflates the stall timeout.
         String nodeName = window.getRoutes().getNodeName(oldest.routeIndex());
-        if (!entryNodes.contains(nodeName) && loop.getMonotonicMillis() - oldest.sendMillis() >= PROBE_INTERVAL_MILLIS) {
+        if (!entryNodes.contains(nodeName)
+                && loop.getMonotonicMillis() - oldest.sendMillis() >= PROBE_INTERVAL_MILLIS) {
             // The commits that follow the node's removal say nothing about the chunks that it has lost.
             return true;
         }
@@ -371,7 +372,8 @@ public final class DeltaTransfer implements Flow {
     }
 
     private ChunkSource openSource(long startAddress) {
-        return new ChunkSource(shard, plan, layers, startAddress, plainEndAddress, duplicates, this::sendChunk, this::handleDamage);
+        return new ChunkSource(
+                shard, plan, layers, startAddress, plainEndAddress, duplicates, this::sendChunk, this::handleDamage);
     }
 
     private void sendChunk(ChunkSource.Chunk chunk) {

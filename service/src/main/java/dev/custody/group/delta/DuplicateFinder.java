@@ -65,11 +65,13 @@ final class DuplicateFinder {
                 }
             } else {
                 unmatchedAddresses.add(addresses[blockIndex]);
-                candidates[blockIndex] = remainingNeighborCount-- > 0 ? addresses[blockIndex] - matchDistance : NO_ADDRESS;
+                candidates[blockIndex] =
+                        remainingNeighborCount-- > 0 ? addresses[blockIndex] - matchDistance : NO_ADDRESS;
             }
         }
         return new Candidates(
-                Extent.joinAddresses(Arrays.stream(candidates).filter(this::isAcknowledged).sorted()),
+                Extent.joinAddresses(
+                        Arrays.stream(candidates).filter(this::isAcknowledged).sorted()),
                 unmatchedAddresses.build().toArray());
     }
 

@@ -81,8 +81,8 @@ final class EncodingBudget {
     void recordDecoding(int decodedBytes, long decodeMillis) {
         advanceTime();
         if (decodedBytes > 0) {
- decoder.addCompletedChunk(decodedBytes, decodeMillis);
-}
+            decoder.addCompletedChunk(decodedBytes, decodeMillis);
+        }
         if (decodeMillis >= MIN_BACKLOG_DECODE_MILLIS) {
             decoderBacklogEndMillis = updateMillis + Math.min(decodeMillis, INTERVAL_MILLIS);
         }
@@ -103,14 +103,17 @@ final class EncodingBudget {
         double elapsedMillis = (double) (nowMillis - intervalStartMillis);
         intervalStartMillis = nowMillis;
         OptionalDouble capacity = DoubleStream.concat(
-                        encoder.completeInterval(elapsedMillis).stream(), decoder.completeInterval(elapsedMillis).stream())
+                        encoder.completeInterval(elapsedMillis).stream(),
+                        decoder.completeInterval(elapsedMillis).stream())
                 .min();
         double factor = DRAIN_FACTOR;
         if (capacity.isPresent() && !isLinkSaturated.getAsBoolean()) {
             capacityBytesPerMilli = Math.max(capacity.getAsDouble(), MIN_BYTES_PER_MILLI);
             lastLimitedMillis = nowMillis;
         } else {
-            capacityBytesPerMilli = Math.max(capacityBytesPerMilli, Math.min(encoder.getSerialBytesPerMilli(), decoder.getSerialBytesPerMilli()));
+            capacityBytesPerMilli = Math.max(
+                    capacityBytesPerMilli,
+                    Math.min(encoder.getSerialBytesPerMilli(), decoder.getSerialBytesPerMilli()));
             double exponent = StrictMath.pow((nowMillis - lastLimitedMillis) / FIRST_DOUBLING_MILLIS, 3);
             factor = STEADY_FACTOR * StrictMath.pow(2, exponent);
         }

@@ -154,7 +154,8 @@ final class SendWindow {
     }
 
     /** Returns the chunk, unless it had a receipt. {@code decodeMillis} is no part of the link's delay. */
-    @Nullable SentChunk recordReceipt(long endAddress, long decodeMillis) {
+    @Nullable
+    SentChunk recordReceipt(long endAddress, long decodeMillis) {
         SentChunk chunk = unreceivedChunksByEndAddress.remove(endAddress);
         if (chunk != null) {
             receiptMillisByEndAddress.put(endAddress, loop.getMonotonicMillis());
@@ -173,7 +174,8 @@ final class SendWindow {
                             chunk,
                             scheduler.getLinkStatus().chunkLatencyMillis());
             receivedBytes += chunk.chargedBytes();
-            scheduler.recordDelivery(chunk.chargedBytes(), Math.max(0, loop.getMonotonicMillis() - chunk.sendMillis() - decodeMillis));
+            scheduler.recordDelivery(
+                    chunk.chargedBytes(), Math.max(0, loop.getMonotonicMillis() - chunk.sendMillis() - decodeMillis));
         }
         return chunk;
     }

@@ -31,7 +31,12 @@ public final class TransferScheduler {
     /** The chunks that are being read or compressed. */
     private int pendingChunkCount;
 
-    public TransferScheduler(EventLoop loop, Network link, FlowScheduler flowScheduler, TransferOptions options, EncoderResources encoder) {
+    public TransferScheduler(
+            EventLoop loop,
+            Network link,
+            FlowScheduler flowScheduler,
+            TransferOptions options,
+            EncoderResources encoder) {
         this.loop = loop;
         this.link = link;
         this.flowScheduler = flowScheduler;

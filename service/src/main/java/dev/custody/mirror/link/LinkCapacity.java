@@ -90,7 +90,8 @@ final class LinkCapacity {
 
     /** Refused credit alone is no saturation, because credit that slow shards hold also fills the window. */
     LinkStatus describeLink(boolean hasRefusedCredit) {
-        boolean isNearCeiling = windowDeliveries.getBytesPerSecond(updateMillis) >= ceilingBytesPerSecond * SATURATED_FRACTION;
+        boolean isNearCeiling =
+                windowDeliveries.getBytesPerSecond(updateMillis) >= ceilingBytesPerSecond * SATURATED_FRACTION;
         return new LinkStatus(
                 recentDeliveries.getBytesPerSecond(updateMillis),
                 delay.hasQueue() || (hasRefusedCredit && isNearCeiling),

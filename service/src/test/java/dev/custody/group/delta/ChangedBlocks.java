@@ -27,12 +27,14 @@ final class ChangedBlocks implements Layers {
         static Content wrapBytes(byte[] bytes) {
             return new Content(
                     bytes.length / BLOCK_BYTES,
-                    address -> Arrays.copyOfRange(bytes, (int) address * BLOCK_BYTES, (int) (address + 1) * BLOCK_BYTES));
+                    address ->
+                            Arrays.copyOfRange(bytes, (int) address * BLOCK_BYTES, (int) (address + 1) * BLOCK_BYTES));
         }
 
         BlockBatch readExtents(List<Extent> extents) {
             long[] addresses = extents.stream()
-                    .flatMapToLong(extent -> LongStream.range(extent.startAddress(), Math.min(extent.endAddress(), blockCount)))
+                    .flatMapToLong(extent ->
+                            LongStream.range(extent.startAddress(), Math.min(extent.endAddress(), blockCount)))
                     .toArray();
             ByteBuffer data = ByteBuffer.allocate(addresses.length * BLOCK_BYTES);
             LongStream.of(addresses).mapToObj(blockSource).forEach(data::put);
@@ -162,10 +164,12 @@ final class ChangedBlocks implements Layers {
             Consumer<CorruptDataException> onDamage) {
         baseReadBlockCount += layerId == 0 ? Extent.countBlocks(extents) : 0;
         long nowMillis = loop.getMonotonicMillis();
-        sourceReadEndMillis = Math.max(sourceReadEndMillis, (double) nowMillis) + Extent.countBlocks(extents) * BLOCK_BYTES / sourceBytesPerMilli;
+        sourceReadEndMillis = Math.max(sourceReadEndMillis, (double) nowMillis)
+                + Extent.countBlocks(extents) * BLOCK_BYTES / sourceBytesPerMilli;
         loop.schedule(
                 Duration.ofMillis((long) sourceReadEndMillis - nowMillis),
-                () -> loop.runInBackground(() -> (layerId == 0 ? baseContent : content).readExtents(extents), onBlocks));
+                () -> loop.runInBackground(
+                        () -> (layerId == 0 ? baseContent : content).readExtents(extents), onBlocks));
     }
 
     @Override

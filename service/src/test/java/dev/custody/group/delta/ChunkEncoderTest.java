@@ -22,8 +22,9 @@ class ChunkEncoderTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private final byte[] baseContent = generateContent();
-    private final ChangedBlocks layers = new ChangedBlocks(loop, new byte[0]);
-    private final ChunkEncoder encoder = new ChunkEncoder(new ChunkCompressor(loop, 4), new EncodingBudget(loop, () -> false), layers, 0, 1);
+    private final ChangedBlocks layers = new ChangedBlocks(loop, baseContent);
+    private final ChunkEncoder encoder =
+            new ChunkEncoder(new ChunkCompressor(loop, 4), new EncodingBudget(loop, () -> false), layers, 0, 1);
 
     ChunkEncoderTest() {
         layers.setBaseContent(baseContent);

@@ -134,7 +134,11 @@ class DeltaTransferTest {
         FlowScheduler flows = new LinkCoordinator(loop, () -> 1_000_000).attachShard(0, loop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
         DeltaTransfer transfer = new TransferScheduler(
-                        loop, senderLink, flows, new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES, false), EncoderResources.SMALL)
+                        loop,
+                        senderLink,
+                        flows,
+                        new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES, false),
+                        EncoderResources.SMALL)
                 .startTransfer(
                         new DeltaTransfer.Plan(GROUP_ID, delta, 0, 1, TARGET, "south-1"),
                         stagedAddress,
@@ -149,7 +153,8 @@ class DeltaTransferTest {
     }
 
     private void stageChunk(DeltaChunk chunk) {
-        receiverLink.send("north-1", new ChunkReceipt(GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress(), null, 0));
+        receiverLink.send(
+                "north-1", new ChunkReceipt(GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress(), null, 0));
         boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
         for (DeltaChunk next = sequencer.pollChunk(stagedAddress);
                 next != null;

@@ -61,7 +61,9 @@ class DuplicateFinderTest {
     private static long countCandidates(DuplicateFinder diskFinder, long startAddress, int blockCount) {
         long candidateCount = 0;
         for (int blockIndex = 0; blockIndex < blockCount; blockIndex += CHUNK_BLOCK_COUNT) {
-            for (Extent extent : diskFinder.findCandidates(createChunk(startAddress + blockIndex, blockIndex)).targetExtents()) {
+            for (Extent extent : diskFinder
+                    .findCandidates(createChunk(startAddress + blockIndex, blockIndex))
+                    .targetExtents()) {
                 assertThat(extent.startAddress()).isGreaterThanOrEqualTo(blockIndex);
                 assertThat(extent.endAddress()).isLessThanOrEqualTo((long) blockIndex + CHUNK_BLOCK_COUNT);
                 candidateCount += extent.countBlocks();

@@ -60,7 +60,7 @@ class EncodedTransferTest {
     @ValueSource(booleans = {true, false})
     void keepsEncodingAfterPause(boolean pausesSender) {
         SimulatedEventLoop loop = pausesSender ? senderLoop : receiverLoop;
-        scheduler.schedule(Duration.ofMillis(2_000), loop::pause);
+        scheduler.schedule(Duration.ofSeconds(2), loop::pause);
         scheduler.schedule(Duration.ofMillis(2_700), loop::resume);
 
         runTransfer(20_000_000, 80);
@@ -76,11 +76,13 @@ class EncodedTransferTest {
         long readBytesPerSecond = linkBytesPerSecond / 5;
         (isSenderSlow ? senderLayers : receiverLayers).setSourceReadRate(readBytesPerSecond);
         // The first window is encoded before the sender can learn that the receiver is slow.
-        double firstWindowBytes = isSenderSlow ? 0 : SendWindow.INITIAL_WINDOW_BYTES * (BLOCK_BYTES / (double) EDITED_BYTES);
+        double firstWindowBytes =
+                isSenderSlow ? 0 : SendWindow.INITIAL_WINDOW_BYTES * (BLOCK_BYTES / (double) EDITED_BYTES);
 
         double seconds = runTransfer(linkBytesPerSecond, 80);
 
-        assertThat(seconds).isLessThan((double) DELTA_BYTES / linkBytesPerSecond + firstWindowBytes / readBytesPerSecond);
+        assertThat(seconds)
+                .isLessThan((double) DELTA_BYTES / linkBytesPerSecond + firstWindowBytes / readBytesPerSecond);
     }
 
     /** Uncompressed chunks must not take the link from an encoder that nearly fills it. */
@@ -117,7 +119,8 @@ class EncodedTransferTest {
                 new NetworkFabric(scheduler).attachNode(senderLink.getLocalNode(), senderLoop, List.of("north-1"));
         FlowScheduler flows = new LinkCoordinator(senderLoop, () -> 1_250_000_000).attachShard(0, senderLoop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
-        DeltaTransfer transfer = new TransferScheduler(senderLoop, senderLink, flows, TransferOptions.DEFAULT, new EncoderResources(4, 1000))
+        DeltaTransfer transfer = new TransferScheduler(
+                        senderLoop, senderLink, flows, TransferOptions.DEFAULT, new EncoderResources(4, 1000))
                 .startTransfer(
                         new DeltaTransfer.Plan(GROUP_ID, delta, 0, 1, TARGET, "south-1"),
                         0,
@@ -134,7 +137,8 @@ class EncodedTransferTest {
         assertThat(sequencer.offerChunk(chunk, stagedAddress)).isTrue();
         receiverLink.send(
                 "north-1",
-                new ChunkReceipt(GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress(), null, sequencer.getDecodeMillis()));
+                new ChunkReceipt(
+                        GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress(), null, sequencer.getDecodeMillis()));
         for (DeltaChunk next = sequencer.pollChunk(stagedAddress);
                 next != null;
                 next = sequencer.pollChunk(stagedAddress)) {
