@@ -1,4 +1,4 @@
-import { waitForText } from './browser.js';
+import { saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
 const server = {
@@ -7,7 +7,7 @@ const server = {
   hosts: { north: 'north-3' },
   disks: [{ name: 'data', size: '1GiB' }],
 };
-const { cluster, testPage } = await startSuite([{ name: 'orders', servers: [server] }]);
+const { cluster, testPage } = await startSuite([{ name: 'orders', servers: [server] }, { name: 'billing' }]);
 
 testPage('names a managed server whose host does not answer', 'groups?id=orders', async (page) => {
   await waitForText(page, 'Running servers');
@@ -17,3 +17,32 @@ testPage('names a managed server whose host does not answer', 'groups?id=orders'
   await cluster.runLocalCommand('node', 'start', 'north-3');
   await page.getByText('Server db ').waitFor({ state: 'detached' });
 });
+
+testPage('refuses to migrate a process, and restarts it on another node', 'groups?id=orders', async (page) => {
+  await submitChange(page, 'Migrate', 'north-2');
+  await waitForText(page, 'only a virtual machine can be migrated');
+  await page.getByRole('button', { name: 'Close' }).click();
+
+  await submitChange(page, 'Restart', 'north-2');
+
+  await page.getByRole('row', { name: /order-entry north-2 Running Restart on north-2/ }).scrollIntoViewIfNeeded();
+  await saveScreenshots(page, 'servers');
+});
+
+testPage('declares and cancels a handover', 'groups?id=billing', async (page) => {
+  await submitChange(page, 'Hand over', 'north-2');
+  await waitForText(page, 'Handover to north-2 pending');
+
+  await submitChange(page, 'Cancel handover');
+
+  await waitForText(page, 'Handover to north-2 cancelled');
+});
+
+/** @param {import('playwright-core').Page} page @param {string} label @param {string} [node] */
+async function submitChange(page, label, node) {
+  await page.getByRole('button', { name: `${label}…` }).click();
+  if (node) {
+    await page.getByRole('dialog').getByRole('combobox').selectOption(node);
+  }
+  await page.getByRole('dialog').getByRole('button', { name: label }).click();
+}

@@ -188,6 +188,19 @@ export class RegionClient {
     return this.#sendChange(`/nodes/${encodeURIComponent(nodeName)}/maintenance/cancel`, {});
   }
 
+  /** @param {string} group @returns {Promise<Schema<'ServerList'> | null>} */
+  findServers(group) {
+    return this.#findResource(`/servers?group=${encodeURIComponent(group)}`);
+  }
+
+  /**
+   * @param {string} group @param {string} server @param {Schema<'ServerChangeRequest'>} request
+   * @returns {Promise<Schema<'ServerChangeView'>>}
+   */
+  changeServer(group, server, request) {
+    return this.#sendChange(`/groups/${encodeURIComponent(group)}/servers/${encodeURIComponent(server)}`, request);
+  }
+
   /** @param {string} collection @param {string} id */
   #findItem(collection, id, suffix = '') {
     return this.#findResource(`/${collection}/${encodeURIComponent(id)}${suffix}`);

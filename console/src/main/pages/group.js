@@ -8,6 +8,7 @@ import { StallNotices } from '../components/health.js';
 import { HistoryDrawing } from '../components/history-drawing.js';
 import { useJobDialog } from '../components/job-dialog.js';
 import { Page } from '../components/page.js';
+import { ServerTable } from '../components/server-table.js';
 import { ServerNotices } from '../components/servers.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from '../components/status.js';
 import { renderTable } from '../components/table.js';
@@ -48,6 +49,7 @@ export function GroupPage({ session, fleet, route: { id: name } }) {
     reports.length === 0
       ? h('p', { class: 'empty' }, describeEmptyList(incompleteRegions, 'such group', 'Neither region has this group.'))
       : h(GroupContent, { session, group, reports, regions: fleet.regions, incompleteRegions }),
+    reports.length > 0 && h(ServerTable, { session, group: name }),
     reports.length > 0 && h(Attachments, { session, group: name, hasEntries }),
   );
 }

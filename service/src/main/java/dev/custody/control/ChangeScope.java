@@ -39,6 +39,11 @@ public record ChangeScope(
         return new ChangeScope(Set.of(Kind.SPEC), Set.of(Kind.SPEC, Kind.CUSTODY), List.copyOf(groupNames), null);
     }
 
+    /** No group has the name {@code GROUP/SERVER}, so only another change of that server supersedes it. */
+    public static ChangeScope createForServer(String groupName, String serverName) {
+        return new ChangeScope(Set.of(Kind.OTHER_JOB), Set.of(Kind.OTHER_JOB), List.of(groupName + "/" + serverName), null);
+    }
+
     /** For a request that knows no group of the job, because none is stored. */
     public static ChangeScope createForJobId(String requestId) {
         return new ChangeScope(Set.of(), Set.of(), List.of(), requestId);

@@ -1,5 +1,6 @@
 package dev.custody.gateway;
 
+import static java.util.Objects.requireNonNullElse;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupClient;
@@ -26,6 +27,7 @@ public final class Gateway {
 
     private static final Duration CATALOG_RETRY_INTERVAL = Duration.ofMillis(200);
 
+    private final String nodeName;
     private final EventLoop loop;
     private final GroupClient client;
     private final Catalog catalog;
@@ -36,7 +38,7 @@ public final class Gateway {
 
     private final Map<WriterKey, DiskWriter> writers = new HashMap<>();
     private long attachCount;
-    private long unguardedCount;
+    private long connectionCount;
 
     /** A handle from an earlier custody, from before a recovery or of a fenced instance must not fail the writes of a current one. */
     private record WriterKey(
@@ -45,9 +47,10 @@ public final class Gateway {
             long activeSinceEpoch,
             long recoveryTerm,
             @Nullable UUID instanceId,
-            @Nullable Long instanceNumber) {}
+            @Nullable Long instanceNumber, @Nullable Long handoverConnectionId) {}
 
-    public Gateway(EventLoop loop, GroupClient client, Catalog catalog, LocalClients clients) {
+    public Gateway(String nodeName, EventLoop loop, GroupClient client, Catalog catalog, LocalClients clients) {
+        this.nodeName = nodeName;
         this.loop = loop;
         this.client = client;
         this.catalog = catalog;
@@ -57,11 +60,12 @@ public final class Gateway {
 
     /** The group's log lists a client of {@code GROUP/DISK} from before its attach is answered until {@link DiskHandle#closeHandle}. */
     public void attachDisk(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
+        long connectionId = gatewayId + ++connectionCount;
         UnguardedWriter unguarded = export.epoch() != null || !export.isWritable()
                 ? null
                 : new UnguardedWriter(
-                        gatewayId + ++unguardedCount, "%s (disk %s)".formatted(clientAddress, export.diskName()));
-        attachIfKnown(export, clientAddress, unguarded, callback);
+                        connectionId, "%s (disk %s)".formatted(clientAddress, export.diskName()));
+        attachIfKnown(export, clientAddress, unguarded, export.isWritable() ? new GroupRequest.Connection(nodeName, connectionId) : null, callback);
     }
 
     /** Like {@link #attachDisk}, for a handle that gives only its size and flags to the client. It logs nothing. */
@@ -75,16 +79,16 @@ public final class Gateway {
                 export.instanceId(),
                 null,
                 export.isLiveReadOnly());
-        attachIfKnown(unnumberedExport, clientAddress, null, callback);
+        attachIfKnown(unnumberedExport, clientAddress, null, null, callback);
     }
 
     private void attachIfKnown(
             ExportName export,
             String clientAddress,
-            @Nullable UnguardedWriter unguarded,
+            @Nullable UnguardedWriter unguarded, GroupRequest.@Nullable Connection connection,
             Consumer<AttachResult> callback) {
         long deadlineMillis = loop.getMonotonicMillis() + ATTACH_TIMEOUT.toMillis();
-        awaitPlacement(export, deadlineMillis, () -> sendAttach(export, clientAddress, unguarded, callback), callback);
+        awaitPlacement(export, deadlineMillis, () -> sendAttach(export, clientAddress, unguarded, connection, callback), callback);
     }
 
     /** The catalog can lag for any time, so only a synchronized one shows that a group does not exist. */
@@ -126,7 +130,7 @@ public final class Gateway {
     private void sendAttach(
             ExportName export,
             String clientAddress,
-            @Nullable UnguardedWriter unguarded,
+            @Nullable UnguardedWriter unguarded, GroupRequest.@Nullable Connection connection,
             Consumer<AttachResult> callback) {
         var group = new GroupCaller(loop, client, export.getGroupId());
         // The client is listed from now on, because the primary may have granted an attach whose reply is in transit.
@@ -161,7 +165,7 @@ public final class Gateway {
                         export.backupId(),
                         export.instanceId(),
                         export.instanceNumber(),
-                        unguarded),
+unguarded, connection),
                 ATTACH_TIMEOUT,
                 reply -> finishAttach(export, unregisterClient, group, reply, deliverResult),
                 () -> deliverResult.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
@@ -189,17 +193,17 @@ public final class Gateway {
                 attachment.activeSinceEpoch(),
                 attachment.recoveryTerm(),
                 export.instanceId(),
-                export.instanceNumber());
+                export.instanceNumber(), attachment.handoverConnectionId());
         DiskWriter existing = writers.get(key);
         if (existing != null && existing.isSuperseded(reply.writerSessionId(), attachment.logIndex())) {
             existing.handleFence();
         }
-        // Each server instance has its own session, so it needs the same ordering as another gateway.
+        // Each server instance and each handover's target has its own session, so it needs the same ordering as another gateway.
         long writerGatewayId = gatewayId
                 ^ (export.instanceId() == null ? 0 : export.instanceId().getLeastSignificantBits())
                 ^ (export.instanceNumber() == null ? 0 : ~export.instanceNumber());
         DiskWriter writer = writers.computeIfAbsent(
-                key, _ -> new DiskWriter(group, writerGatewayId, finished -> writers.remove(key, finished)));
+                key, _ -> new DiskWriter(group, requireNonNullElse(attachment.handoverConnectionId(), writerGatewayId), finished -> writers.remove(key, finished)));
         var handle = new DiskHandle(group, attachment, writer, ++attachCount, unregisterClient);
         writer.addHandle(handle, reply.writerSessionId());
         callback.accept(new AttachResult.Attached(handle));

@@ -39,8 +39,9 @@ final class WriterSession {
         return opening.logIndex() <= logIndex;
     }
 
+    /** Only the primary can judge a handover's target, which shares its session with no other handle. */
     boolean acceptsAttachment(Attachment candidate) {
-        return candidate.logIndex() >= opening.fenceIndex();
+        return candidate.handoverConnectionId() != null || candidate.logIndex() >= opening.fenceIndex();
     }
 
     boolean isIdle() {

@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.group.command.ServerChanges;
 import dev.custody.group.backup.CloneBlocks;
 import dev.custody.group.backup.CloneCompletion;
 import dev.custody.group.backup.CloneRequests;
@@ -341,6 +342,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.DigestRange _ ->
                 throw new IllegalArgumentException("request=%s is served by SnapshotDigests".formatted(request));
             case GroupRequest.RebuildReplicas rebuild -> ReplicaRebuild.rebuildReplicas(context, rebuild, respond);
+            case GroupRequest.ListServers _ -> log.runUnderLease(() -> respond.accept(new ServerChanges(context, servers).listServers()));
+            case GroupRequest.ChangeServer change -> new ServerChanges(context, servers).changeServer(change, respond);
             case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
             case GroupRequest.Release release -> commands.release(release, respond);
             case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);

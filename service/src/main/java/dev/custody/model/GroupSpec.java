@@ -116,6 +116,10 @@ public record GroupSpec(
         return servers.isEmpty();
     }
 
+    public @Nullable ServerSpec findServer(String serverName) {
+        return servers.stream().filter(server -> server.name().equals(serverName)).findFirst().orElse(null);
+    }
+
     public List<DiskSpec> listDisks() {
         return servers.stream().flatMap(server -> server.disks().stream()).toList();
     }

@@ -27,6 +27,12 @@ public record ServerSpec(
         return hosts.getOrDefault(region, homeNode);
     }
 
+    public ServerSpec withHost(String region, String host) {
+        Map<String, String> newHosts = new TreeMap<>(hosts);
+        newHosts.put(region, host);
+        return new ServerSpec(name, bootOrder, driver, parameters, newHosts, disks);
+    }
+
     public List<String> listDiskNames() {
         return disks.stream().map(DiskSpec::name).toList();
     }

@@ -1,5 +1,7 @@
 package dev.custody.servers;
 
+import java.util.Map;
+import dev.custody.servers.ServerMessage.MigrationOrder;
 import dev.custody.group.primary.ServerSupervisor.OwnerLog;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.model.ServerCondition;
@@ -74,12 +76,13 @@ final class HostSession {
         lastSendMillis = null;
     }
 
-    /** Sends the same stage again with newer owners. The last report stays valid. */
-    void updateOwners(OwnerTable table) {
+    /** Sends the same stage again if the owners or the migrations have changed. The last report stays valid. */
+    void updateOwners(OwnerTable table, Map<String, MigrationOrder> migrations) {
+ if (table.logIndex() == directive.ownersLogIndex() && migrations.equals(directive.migrations())) { return; }
         List<Assignment> assignments = directive.assignments().stream()
                 .map(assignment -> Assignment.create(assignment.server(), host, assignment.action(), table))
                 .toList();
-        directive = copyDirective(table.logIndex(), assignments, StopOrder.listOrders(host, table), null);
+        directive = copyDirective(table.logIndex(), assignments, StopOrder.listOrders(host, table), null, migrations);
         lastSendMillis = null;
     }
 
@@ -110,7 +113,7 @@ final class HostSession {
             long ownersLogIndex,
             List<Assignment> assignments,
             List<StopOrder> stopOrders,
-            @Nullable DirectiveVersion abandonedVersion) {
+            @Nullable DirectiveVersion abandonedVersion, Map<String, MigrationOrder> migrations) {
         return new ServerDirective(
                 directive.groupId(),
                 directive.groupName(),
@@ -120,7 +123,7 @@ final class HostSession {
                 assignments,
                 directive.unlistedAction(),
                 stopOrders,
-                abandonedVersion);
+abandonedVersion, migrations);
     }
 
     void sendDirectiveIfDue() {
@@ -148,7 +151,7 @@ final class HostSession {
                                 directive.ownersLogIndex(),
                                 directive.assignments(),
                                 directive.stopOrders(),
-                                higherVersion)
+higherVersion, directive.migrations())
                         : directive);
     }
 
@@ -234,7 +237,7 @@ final class HostSession {
                         .anyMatch(condition -> condition.name().equals(name) && condition.state() == state);
     }
 
-    private boolean isResponding(Duration responseTimeout) {
+    boolean isResponding(Duration responseTimeout) {
         return loop.getMonotonicMillis() - lastResponseMillis < responseTimeout.toMillis() && isHostKnown();
     }
 

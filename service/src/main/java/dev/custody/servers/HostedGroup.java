@@ -1,5 +1,7 @@
 package dev.custody.servers;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.HostedServer.Target;
@@ -75,10 +77,18 @@ final class HostedGroup {
             assignments.put(assignment.server().name(), assignment);
             getServer(directive.groupName(), assignment.server().name());
         }
+        Set<String> incomingNames = new HashSet<>();
+        directive.migrations().forEach((serverName, migration) -> {
+            if (migration.incomingServer() != null) {
+                getServer(directive.groupName(), serverName);
+incomingNames.add(serverName);
+            }
+        });
         Map<UUID, StopOrder> stopOrders = new HashMap<>();
         directive.stopOrders().forEach(stopOrder -> stopOrders.put(stopOrder.instanceId(), stopOrder));
         servers.forEach((name, server) -> {
             server.applyStopOrders(stopOrders);
+            server.updateMigration(directive);
             Assignment assignment = assignments.get(name);
             if (assignment != null && directive.unlistedAction() == Action.STOP) {
                 server.updateAssignment(assignment);
@@ -87,7 +97,7 @@ final class HostedGroup {
                 server.setTarget(new Target.Run(assignment.server(), directive.epoch(), version));
             } else {
                 Action action = assignment == null ? directive.unlistedAction() : assignment.action();
-                server.setTarget(action == Action.STOP ? new Target.Stop() : new Target.Observe());
+                server.setTarget(action == Action.STOP && !incomingNames.contains(name) ? new Target.Stop() : new Target.Observe());
             }
         });
         lastReport = null;
@@ -144,7 +154,7 @@ final class HostedGroup {
                         .map(server -> server.findCondition(host))
                         .filter(Objects::nonNull)
                         .toList(),
-                overdueInstanceIds);
+overdueInstanceIds, servers.values().stream().map(HostedServer::findMigrationReport).filter(Objects::nonNull).toList());
     }
 
     private HostedServer getServer(String groupName, String serverName) {

@@ -1,5 +1,9 @@
 package dev.custody.servers;
 
+import dev.custody.model.HandoverStatus.Phase;
+import dev.custody.servers.ServerMessage.ServerDirective;
+import dev.custody.servers.ServerMessage.MigrationReport;
+import dev.custody.servers.ServerMessage.MigrationOrder;
 import static dev.custody.model.ServerCondition.State.CRASHED;
 import static dev.custody.model.ServerCondition.State.FAILED;
 import static dev.custody.model.ServerCondition.State.PAUSED;
@@ -29,6 +33,10 @@ final class HostedServer {
     private static final Logger LOG = LoggerFactory.getLogger(HostedServer.class);
     private static final long RUNNING_POLL_MILLIS = 1000;
     private static final long STOPPING_POLL_MILLIS = 50;
+
+    /** Defers the call to the next tick or directive, because the guest may be paused until then. */
+    private static final long MIGRATION_POLL_MILLIS = 1;
+
     private static final long MIN_BACKOFF_MILLIS = 500;
     private static final long MAX_BACKOFF_MILLIS = 60_000;
 
@@ -50,12 +58,12 @@ final class HostedServer {
         record Stop() implements Target {}
     }
 
-    private interface DriverCall {
-        State callDriver() throws IOException;
+    private interface DriverCall<T> {
+        T callDriver() throws IOException;
     }
 
-    /** {@code state} is null exactly if the call failed. */
-    private record CallResult(@Nullable State state, String error) {}
+    /** {@code value} is null exactly if the call failed. */
+    private record CallResult<T>(@Nullable T value, String error) {}
 
     private record Condition(ServerCondition.State state, String message) {}
 
@@ -107,6 +115,11 @@ final class HostedServer {
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private String lastError = "";
 
+    /** While it is set, the instance is neither stopped nor replaced. */
+    private @Nullable HostedMigration migration;
+
+    private @Nullable ServerDirective directive;
+
     HostedServer(EventLoop loop, ServerDriver driver, String groupName, String serverName, Runnable changeListener) {
         this.loop = loop;
         this.driver = driver;
@@ -122,6 +135,10 @@ final class HostedServer {
         isStartConfirmed = true;
         isAdoptionUnverified = true;
         state = State.RUNNING;
+        Long migrationIndex = driver.findAdoptedMigration(adoptedInstance);
+        if (migrationIndex != null) {
+            migration = HostedMigration.createPending(migrationIndex).withError("the node has restarted");
+        }
         if (driver.wasStopRequested(adoptedInstance)) {
             // Release 0.3.0 recorded a stop only on its host.
             isSuperseded = true;
@@ -152,6 +169,15 @@ final class HostedServer {
             targetSinceMillis =
                     nowMillis - driver.getStopGrace(instance.driverName()).toMillis();
         }
+    }
+
+    void updateMigration(ServerDirective nextDirective) {
+        directive = nextDirective;
+    }
+
+    @Nullable
+    MigrationReport findMigrationReport() {
+        return migration == null ? null : migration.createReport();
     }
 
     void setTarget(Target nextTarget) {
@@ -190,6 +216,9 @@ final class HostedServer {
     /** Returns null if the server is confirmed as running. */
     @Nullable
     ServerCondition findCondition(String host) {
+        if (migration != null && migration.step() == HostedMigration.Step.TRANSFERRED) {
+            return new ServerCondition(serverName, host, PENDING, "paused until its migration ends");
+        }
         Condition condition = instance == null ? describeAbsence() : findInstanceCondition(instance);
         return condition == null ? null : new ServerCondition(serverName, host, condition.state(), condition.message());
     }
@@ -205,7 +234,7 @@ final class HostedServer {
     }
 
     boolean isStoppedOnRequest() {
-        return instance == null && target instanceof Target.Stop;
+        return instance == null && migration == null && target instanceof Target.Stop;
     }
 
     /** Returns whether the next boot-order stage may begin. A server in backoff does not hold it up. */
@@ -227,7 +256,14 @@ final class HostedServer {
             return;
         }
         boolean callDue = loop.getMonotonicMillis() >= nextCallMillis;
-        if (instance == null) {
+        if (migration == null && directive != null && joinMigration(directive)) {
+            return;
+        }
+        if (migration != null) {
+            if (directive != null) {
+                advanceMigration(migration, directive, callDue);
+            }
+        } else if (instance == null) {
             if (callDue && target instanceof Target.Run run) {
                 startIfOwner(run);
             } else {
@@ -238,6 +274,66 @@ final class HostedServer {
         } else if (callDue) {
             pollInstance(instance);
         }
+    }
+
+    /** Returns whether this host is the source or the target of a pending migration. */
+    private boolean joinMigration(ServerDirective current) {
+        MigrationOrder order = current.migrations().get(serverName);
+        if (order == null || order.phase() != Phase.PENDING) {
+            return false;
+        }
+        ServerSpec incomingServer = order.incomingServer();
+        if (instance != null && instance.instanceId().equals(order.sourceInstanceId())) {
+            var pending = HostedMigration.createPending(order.logIndex());
+            migration = mustStop(instance) ? pending.withError("the server is stopping") : pending;
+        } else if (instance == null && incomingServer != null) {
+            migration = HostedMigration.createPending(order.logIndex());
+            startInstance(order.targetInstanceId(), new Target.Run(incomingServer, current.epoch(), current.version()));
+        } else {
+            return false;
+        }
+        nextCallMillis = loop.getMonotonicMillis();
+        return true;
+    }
+
+    private void advanceMigration(HostedMigration progress, ServerDirective latest, boolean isCallDue) {
+        MigrationOrder order = latest.migrations().get(serverName);
+        ServerInstance current = instance;
+        if (progress.hasEnded(order, latest.ownersLogIndex())) {
+            if (current == null) {
+                migration = null;
+            } else if (isCallDue) {
+                finishMigration(progress, current, order);
+            }
+        } else if (current == null) {
+            migration = progress.withError(lastError);
+        } else if (progress.endpoint() == null && order != null && order.incomingServer() != null
+                && progress.step() == HostedMigration.Step.TRANSFERRING
+                && loop.getMonotonicMillis() - startMillis >= FIRST_INSPECTION_TIMEOUT_MILLIS) {
+            migration = progress.withError("the new machine's monitor does not answer");
+        } else if (isCallDue && order != null && progress.step() == HostedMigration.Step.TRANSFERRING) {
+            runDriverCall(() -> progress.advanceTransfer(driver, current, order), result -> {
+                migration = result.orElseGet(() -> progress.withError(lastError));
+                nextCallMillis = loop.getMonotonicMillis() + MIGRATION_POLL_MILLIS;
+            });
+        }
+    }
+
+    /** A new epoch or the removal of the server leaves no order, and then neither machine may run on. */
+    private void finishMigration(HostedMigration progress, ServerInstance current, @Nullable MigrationOrder order) {
+        boolean isOwner = order != null && order.getOwnerInstanceId().equals(current.instanceId());
+        runDriverCall(() -> progress.applyOutcome(driver, current, isOwner), result -> {
+            nextCallMillis = loop.getMonotonicMillis() + MIGRATION_POLL_MILLIS;
+            HostedMigration.Step step = result.orElse(progress).step();
+            if (step == HostedMigration.Step.RESUMED) {
+                migration = null;
+                isStartConfirmed = true;
+            } else if (step == HostedMigration.Step.EXITED) {
+                migration = null;
+                isSuperseded = true;
+                recordState(current, State.EXITED);
+            }
+        });
     }
 
     private Condition describeAbsence() {
@@ -312,9 +408,14 @@ final class HostedServer {
         isStartConfirmed = false;
         startMillis = loop.getMonotonicMillis();
         targetSinceMillis = startMillis;
+        HostedMigration incoming = migration;
         runDriverCall(
                 () -> {
-                    driver.startInstance(newInstance, run.server());
+                    if (incoming == null) {
+                        driver.startInstance(newInstance, run.server());
+                    } else {
+                        driver.startIncomingInstance(newInstance, run.server(), incoming.logIndex());
+                    }
                     return State.RUNNING;
                 },
                 result -> {
@@ -420,25 +521,25 @@ final class HostedServer {
     }
 
     /** Runs {@code call} off the loop. {@code callback} receives an empty result if it failed. */
-    private void runDriverCall(DriverCall call, Consumer<Optional<State>> callback) {
+    private <T> void runDriverCall(DriverCall<T> call, Consumer<Optional<T>> callback) {
         callInProgress = true;
         loop.runInBackground(() -> captureResult(call), result -> {
             callInProgress = false;
-            if (result.state() == null && !result.error().equals(lastError)) {
+            if (result.value() == null && !result.error().equals(lastError)) {
                 lastError = result.error();
                 LOG.warn("group={} server={}: {}", groupName, serverName, lastError);
             }
-            callback.accept(Optional.ofNullable(result.state()));
+            callback.accept(Optional.ofNullable(result.value()));
             changeListener.run();
         });
     }
 
-    private static CallResult captureResult(DriverCall call) {
+    private static <T> CallResult<T> captureResult(DriverCall<T> call) {
         try {
-            return new CallResult(call.callDriver(), "");
+            return new CallResult<>(call.callDriver(), "");
         } catch (IOException | RuntimeException exception) {
             // A server's definition or driver must never halt the node that stores other groups' data.
-            return new CallResult(
+            return new CallResult<>(
                     null,
                     exception instanceof IllegalArgumentException
                             ? String.valueOf(exception.getMessage())

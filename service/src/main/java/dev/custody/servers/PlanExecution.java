@@ -48,6 +48,7 @@ final class PlanExecution {
     private final OwnerLog ownerLog;
     private final DiskAssigner diskAssigner;
     private final StopRecorder stopRecorder;
+    private final MigrationCoordinator migrations;
     private final OwnerTable initialOwnerTable;
     private OwnerTable ownerTable;
     private int stageIndex;
@@ -70,6 +71,7 @@ final class PlanExecution {
         initialOwnerTable = ownerTable;
         diskAssigner = new DiskAssigner(plan.servers(), ownerLog, sessions);
         stopRecorder = new StopRecorder(ownerLog, sessions);
+        migrations = new MigrationCoordinator(plan, ownerLog, sessions);
         List<Integer> bootOrders = plan.servers().stream()
                 .map(ServerSpec::bootOrder)
                 .distinct()
@@ -117,6 +119,10 @@ final class PlanExecution {
 
     /** Begins every stage that can begin, sends the directives that are due, and answers a finished stop. */
     void advancePlan() {
+        if (ownerLog.hasServerMoved()) {
+            return;
+        }
+        ownerLog.getOwnerTable().migrations().forEach(migration -> MigrationCoordinator.listHosts(migration).forEach(this::getSession));
         long nowMillis = loop.getMonotonicMillis();
         if (lastWaitMillis != null) {
             long waitedMillis = nowMillis - lastWaitMillis;
@@ -141,10 +147,9 @@ final class PlanExecution {
             diskAssigner.assignDisks();
         }
         diskAssigner.removeEndedInstances(plan.goal() == Goal.RUNNING);
-        if (ownerLog.getOwnerTable().logIndex() != ownerTable.logIndex()) {
-            ownerTable = ownerLog.getOwnerTable();
-            sessions.values().forEach(session -> session.updateOwners(ownerTable));
-        }
+        migrations.endMigrations();
+        ownerTable = ownerLog.getOwnerTable();
+        sessions.forEach((host, session) -> session.updateOwners(ownerTable, migrations.createOrders(host, ownerTable)));
         sessions.values().forEach(HostSession::sendDirectiveIfDue);
         if (!stopCallbacks.isEmpty() && (plan.goal() != Goal.STOPPED || isStageFinished())) {
             runStopCallbacks();
@@ -234,7 +239,7 @@ final class PlanExecution {
                 assignments,
                 action == Action.OBSERVE ? Action.OBSERVE : Action.STOP,
                 StopOrder.listOrders(host, ownerTable),
-                null);
+                null, migrations.createOrders(host, ownerTable));
     }
 
     /** A server that still runs on its former host stops there in the stage of its boot order. */

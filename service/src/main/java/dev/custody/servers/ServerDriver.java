@@ -9,7 +9,7 @@ import java.util.List;
  * Starts, stops and inspects servers on this host. The methods that throw {@link IOException} may block, and are
  * called off the event loop: concurrently for different servers, but one at a time for each.
  */
-public interface ServerDriver {
+public interface ServerDriver extends MigrationDriver {
     /** The state of an instance. */
     enum State {
         RUNNING,

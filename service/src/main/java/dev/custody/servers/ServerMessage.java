@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners.Owner;
 import dev.custody.model.ServerCondition;
@@ -65,6 +66,43 @@ public sealed interface ServerMessage extends Message {
         }
     }
 
+    /** Where a migration's target receives the memory, and the pre-shared TLS key of that connection, in hexadecimal. */
+    record MigrationEndpoint(@Wire(1) String address, @Wire(2) String key) {
+        @Override
+        public String toString() {
+            return address;
+        }
+    }
+
+    /**
+     * A server's latest live migration, which was declared at {@code logIndex}.
+     *
+     * @param incomingServer what the receiver must start as the target; null for any other host
+     * @param endpoint null until the target has reported it
+     */
+    record MigrationOrder(
+            @Wire(1) long logIndex,
+            @Wire(2) Phase phase,
+            @Wire(3) UUID sourceInstanceId,
+            @Wire(4) UUID targetInstanceId,
+            @Wire(5) @Nullable ServerSpec incomingServer,
+            @Wire(6) @Nullable MigrationEndpoint endpoint) {
+        UUID getOwnerInstanceId() {
+            return phase == Phase.COMPLETED ? targetInstanceId : sourceInstanceId;
+        }
+    }
+
+    /**
+     * One host's part in the pending migration that was declared at {@code logIndex}.
+     *
+     * @param isTransferred whether all the memory is sent or received. The machine then stays paused until the migration ends.
+     */
+    record MigrationReport(
+            @Wire(1) long logIndex,
+            @Wire(2) @Nullable MigrationEndpoint endpoint,
+            @Wire(3) boolean isTransferred,
+            @Wire(4) @Nullable String error) {}
+
     /** Asks the primary to make {@code instanceId}, which has not started, the owner of the server's disks. */
     record StartRequest(@Wire(1) String serverName, @Wire(2) UUID instanceId) {}
 
@@ -76,6 +114,7 @@ public sealed interface ServerMessage extends Message {
      * @param unlistedAction what to do with any other server of the group, which a spec change has moved or removed
      * @param stopOrders the committed stops of the host's instances, which apply under every action
      * @param abandonedVersion a higher version that the host holds from a history that the region has since lost
+     * @param migrations by server name
      */
     @Wire(30)
     record ServerDirective(
@@ -87,7 +126,7 @@ public sealed interface ServerMessage extends Message {
             @Wire(5) List<Assignment> assignments,
             @Wire(6) Action unlistedAction,
             @Wire(8) List<StopOrder> stopOrders,
-            @Wire(9) @Nullable DirectiveVersion abandonedVersion)
+            @Wire(9) @Nullable DirectiveVersion abandonedVersion, @Wire(10) Map<String, MigrationOrder> migrations)
             implements ServerMessage {}
 
     /**
@@ -108,6 +147,6 @@ public sealed interface ServerMessage extends Message {
             @Wire(6) boolean stopping,
             @Wire(7) List<StartRequest> startRequests,
             @Wire(8) List<ServerCondition> conditions,
-            @Wire(9) Map<String, UUID> overdueInstanceIds)
+            @Wire(9) Map<String, UUID> overdueInstanceIds, @Wire(10) List<MigrationReport> migrations)
             implements ServerMessage {}
 }

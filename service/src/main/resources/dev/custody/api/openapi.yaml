@@ -372,6 +372,34 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/RangeDigest'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/servers:
+    get:
+      operationId: listServers
+      summary: List the servers of the region's active groups
+      parameters:
+        - {name: group, in: query, schema: {$ref: '#/components/schemas/Name'}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ServerList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/servers/{server}:
+    post:
+      operationId: changeServer
+      summary: Hand over an external server's disks, or migrate or restart a managed server
+      description: It returns once the request is durable. `GET /v1/servers` shows the outcome.
+      parameters:
+        - $ref: '#/components/parameters/GroupName'
+        - {name: server, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+        - $ref: '#/components/parameters/DryRun'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ServerChangeRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ServerChangeView'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/{name}/rebuild:
     post:
       operationId: rebuildReplicas
@@ -1149,6 +1177,53 @@ components:
         host: {type: string}
         state: {$ref: '#/components/schemas/ServerCondition.State'}
         message: {type: string}
+    ServerList:
+      type: object
+      properties:
+        region: {type: string}
+        servers: {type: array, items: {$ref: '#/components/schemas/ServerStatus'}}
+        unavailable_groups: {type: array, items: {type: string}}
+    ServerStatus:
+      description: An external server has no driver, host or condition. A managed server without a condition is running.
+      type: object
+      properties:
+        group: {type: string}
+        name: {type: string}
+        driver: {type: [string, 'null']}
+        host: {type: [string, 'null']}
+        condition: {oneOf: [{$ref: '#/components/schemas/ServerCondition'}, {type: 'null'}]}
+        handover: {oneOf: [{$ref: '#/components/schemas/HandoverStatus'}, {type: 'null'}]}
+    HandoverStatus:
+      description: A server's latest handover, migration or restart
+      type: object
+      properties:
+        request_id: {type: string}
+        kind: {$ref: '#/components/schemas/HandoverStatus.Kind'}
+        to_node: {type: string}
+        phase: {$ref: '#/components/schemas/HandoverStatus.Phase'}
+        reason: {type: string, description: Why it was cancelled}
+    HandoverStatus.Kind:
+      type: string
+      enum: [external, live, restart]
+    HandoverStatus.Phase:
+      type: string
+      enum: [pending, completed, cancelled]
+    ServerAction:
+      type: string
+      enum: [declare_handover, complete_handover, cancel_handover, migrate, restart]
+    ServerChangeRequest:
+      type: object
+      additionalProperties: false
+      required: [request_id, action]
+      properties:
+        request_id: {type: string, description: A repetition of the server's latest request changes nothing}
+        action: {$ref: '#/components/schemas/ServerAction'}
+        to_node: {type: [string, 'null'], description: Required by declare_handover and migrate}
+    ServerChangeView:
+      type: object
+      properties:
+        dry_run: {type: boolean}
+        server: {$ref: '#/components/schemas/ServerStatus'}
     ServerCondition.State:
       type: string
       enum: [pending, failed, crashed, paused, stopped, unknown]

@@ -36,7 +36,7 @@ final class GatewayTest {
         final Gateway gateway;
 
         GatewayNode(List<String> groupNames) {
-            gateway = new Gateway(loop, client, InMemoryGroup.createCatalog(groupNames), new LocalClients());
+            gateway = new Gateway("north-1", loop, client, InMemoryGroup.createCatalog(groupNames), new LocalClients());
         }
 
         void deliverCalls() {

@@ -138,7 +138,7 @@ public final class InMemoryGroup {
     }
 
     public synchronized void openSessionOfAnotherGateway() {
-        var attachment = new Attachment(0, content.length, activeSinceEpoch, null, null, logIndex, 0);
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, null, null, logIndex, 0, null);
         openWriter(new GroupRequest.OpenWriter(attachment, gatewayId + 1, sessionId + 1, sessionId));
     }
 
@@ -177,7 +177,7 @@ public final class InMemoryGroup {
             unguardedWriterIds.add(attach.unguardedWriter().connectionId());
         }
         var server = attach.epoch() == null ? null : new Attachment.ServerIdentity(null, null);
-        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0);
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0, null);
         return new GroupReply.Attached(null, "", attachment, sessionId);
     }
 

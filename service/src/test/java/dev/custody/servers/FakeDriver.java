@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.model.ServerSpec;
 import dev.custody.simulation.Scheduler;
 import java.io.IOException;
@@ -77,6 +78,36 @@ final class FakeDriver implements ServerDriver {
         if (!serversIgnoringKill.contains(instance.serverName())) {
             endInstance(instance, "kill");
         }
+    }
+
+    @Override
+    public Long findAdoptedMigration(ServerInstance instance) {
+        return null;
+    }
+
+    @Override
+    public void startIncomingInstance(ServerInstance instance, ServerSpec server, long migrationIndex) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public MigrationEndpoint listenForMemory(ServerInstance instance) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isMemoryTransferred(ServerInstance instance) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean resumeInstance(ServerInstance instance) {
+        throw new UnsupportedOperationException();
     }
 
     private void endInstance(ServerInstance instance, String cause) {

@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.group.state.Handover;
 import dev.custody.group.primary.ServerSupervisor.OwnerLog;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners.Owner;
@@ -30,7 +31,7 @@ final class InMemoryOwnerLog implements OwnerLog {
         if (owner != null) {
             instanceIds.computeIfAbsent(owner.host(), _ -> new HashMap<>()).put(serverName, owner.instanceId());
         }
-        table = new OwnerTable(table.logIndex() + 1, owners, instanceIds, table.stops(), List.of());
+        table = new OwnerTable(table.logIndex() + 1, owners, instanceIds, table.stops(), List.of(), List.of());
         return table.logIndex();
     }
 
@@ -46,7 +47,7 @@ final class InMemoryOwnerLog implements OwnerLog {
                     table.owners(),
                     table.instanceIds(),
                     stops,
-                    Stream.concat(table.killedServers().stream(), killedServers).toList());
+                    Stream.concat(table.killedServers().stream(), killedServers).toList(), List.of());
         }
         return table.stops().keySet().containsAll(newStops.keySet());
     }
@@ -58,7 +59,17 @@ final class InMemoryOwnerLog implements OwnerLog {
         Map<String, Map<String, UUID>> instanceIds = copyInstanceIds();
         instanceIds.values().forEach(idsByServer -> idsByServer.values().removeAll(removedIds));
         instanceIds.values().removeIf(Map::isEmpty);
-        table = new OwnerTable(table.logIndex() + 1, table.owners(), instanceIds, stops, table.killedServers());
+        table = new OwnerTable(table.logIndex() + 1, table.owners(), instanceIds, stops, table.killedServers(), List.of());
+    }
+
+    @Override
+    public void endMigration(Handover migration, String cancellationReason) {
+        throw new AssertionError("the table has no migration=" + migration);
+    }
+
+    @Override
+    public boolean hasServerMoved() {
+        return false;
     }
 
     @Override

@@ -28,6 +28,7 @@ final class RecordAppender {
     private Integer nextIndex;
     private boolean isWaiting;
     private boolean isStopped;
+    private boolean isPaused;
 
     RecordAppender(Scheduler scheduler, SimulatedNode node, ExportName export) {
         this.scheduler = scheduler;
@@ -44,6 +45,19 @@ final class RecordAppender {
     /** Returns the value of each acknowledged record, by index. */
     Map<Integer, Long> getAcknowledgedRecords() {
         return acknowledgedRecords;
+    }
+
+    /** A paused appender attaches, and sends no other request. */
+    void setPaused(boolean pauses) {
+        isPaused = pauses;
+    }
+
+    boolean hasPendingRequest() {
+        return isWaiting;
+    }
+
+    void copyMemoryTo(RecordAppender target) {
+        target.nextIndex = nextIndex;
     }
 
     void stopAppending() {
@@ -72,6 +86,8 @@ final class RecordAppender {
                 handle = result instanceof AttachResult.Attached attached ? attached.handle() : null;
                 isWaiting = false;
             });
+        } else if (isPaused) {
+            isWaiting = false;
         } else if (nextIndex == null) {
             handle.readData(0, DISK_BYTES, reply -> {
                 nextIndex = reply.error() == null ? countRecords(reply.data()) : null;

@@ -65,7 +65,7 @@ final class ServerMoveSimulation implements SeededRun {
         deployment.stopFaults();
         // Covers the longest freeze, and the interval at which a host announces servers that no primary asks about.
         scheduler.runFor(Duration.ofSeconds(80));
-        DISK_NAMES.forEach(this::checkRecords);
+        DISK_NAMES.forEach(new RecordChecks(site, hosts)::checkRecords);
         checkDefinedServersWrite();
     }
 
@@ -103,24 +103,6 @@ final class ServerMoveSimulation implements SeededRun {
         return Deployment.replaceServers(Deployment.createSpec(GROUP_NAME, 60_000, true), servers, null);
     }
 
-    private void checkRecords(String diskName) {
-        List<Map<Integer, Long>> acknowledgedRecords = listAppenders(SimulatedHost::listAllAppenders).stream()
-                .filter(appender -> appender.getDiskName().equals(diskName))
-                .map(appender -> Map.copyOf(appender.getAcknowledgedRecords()))
-                .toList();
-        var attachment = site.awaitReply(GROUP_NAME, new GroupRequest.Attach(diskName, null, null))
-                .attachment();
-        byte[] image = site.awaitReply(GROUP_NAME, new GroupRequest.Read(attachment, 0, RecordAppender.DISK_BYTES))
-                .data();
-        LongBuffer records = ByteBuffer.wrap(image).asLongBuffer();
-
-        long lostCount = acknowledgedRecords.stream()
-                .flatMap(values -> values.entrySet().stream())
-                .filter(record -> records.get(record.getKey()) != record.getValue())
-                .count();
-        assertThat(lostCount).as("overwritten records on disk %s", diskName).isZero();
-    }
-
     private void checkDefinedServersWrite() {
         List<ServerSpec> servers = site.awaitDetail(GROUP_NAME).spec().servers();
         hosts.forEach((nodeName, host) -> assertThat(host.listAdoptedInstances())
@@ -132,16 +114,6 @@ final class ServerMoveSimulation implements SeededRun {
                         .toList()));
         assertThat(site.awaitStatus(GROUP_NAME).runningServers()).hasSameSizeAs(servers);
 
-        for (RecordAppender appender : listAppenders(SimulatedHost::listLiveAppenders)) {
-            int recordCount = appender.getAcknowledgedRecords().size();
-            scheduler.runUntil(
-                    "a record is appended to disk " + appender.getDiskName(),
-                    () -> appender.getAcknowledgedRecords().size() > recordCount,
-                    Site.RECOVERY_TIMEOUT);
-        }
-    }
-
-    private List<RecordAppender> listAppenders(Function<SimulatedHost, List<RecordAppender>> selector) {
-        return hosts.values().stream().map(selector).flatMap(List::stream).toList();
+        new RecordChecks(site, hosts).checkLiveInstancesWrite();
     }
 }

@@ -1,5 +1,7 @@
 package dev.custody.simulator;
 
+import java.util.HashMap;
+import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.gateway.ExportName;
 import dev.custody.model.Names;
 import dev.custody.model.ServerSpec;
@@ -17,19 +19,29 @@ import java.util.Map;
 /** The driver of one node, for the production supervisor. Its instances outlive the node, and write until they exit. */
 final class SimulatedHost implements ServerDriver {
     static final String DRIVER_NAME = "appender";
+    /** Like {@link #DRIVER_NAME}, with the type of a virtual machine. */
+    static final String MACHINE_DRIVER_NAME = "vm";
     /** Nodes register this driver, and every start with it fails. */
     static final String FAILING_DRIVER_NAME = "failing";
 
     private static final Duration STOP_GRACE = Duration.ofSeconds(4);
 
     boolean ignoresStop;
+    boolean failsTransfers;
+    int bootCount;
     Duration stopGrace = STOP_GRACE;
     private final Scheduler scheduler;
     private final SimulatedNode node;
     private final Map<ServerInstance, List<RecordAppender>> instances = new LinkedHashMap<>();
     private final List<RecordAppender> allAppenders = new ArrayList<>();
 
-    private SimulatedHost(Scheduler scheduler, SimulatedNode node) {
+    private final Map<ServerInstance, SimulatedTransfer> transfers = new HashMap<>();
+
+    /** All the region's hosts share it. */
+    private final Map<String, SimulatedTransfer> transfersByAddress;
+
+    private SimulatedHost(Scheduler scheduler, SimulatedNode node, Map<String, SimulatedTransfer> transfersByAddress) {
+        this.transfersByAddress = transfersByAddress;
         this.scheduler = scheduler;
         this.node = node;
     }
@@ -37,7 +49,8 @@ final class SimulatedHost implements ServerDriver {
     /** Returns the hosts by node name. Each node runs the production supervisor from its next start. */
     static Map<String, SimulatedHost> installHosts(Site site, String groupName) {
         Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
-        site.region().listNodes().forEach(node -> hosts.put(node.getName(), new SimulatedHost(site.scheduler(), node)));
+        Map<String, SimulatedTransfer> transfersByAddress = new HashMap<>();
+        site.region().listNodes().forEach(node -> hosts.put(node.getName(), new SimulatedHost(site.scheduler(), node, transfersByAddress)));
         int shardIndex = Shards.getShardIndex(Names.deriveGroupId(groupName));
         site.region().setSupervisorFactory((loop, network) -> {
             var supervisor = new ShardSupervisor(
@@ -87,12 +100,60 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public void startInstance(ServerInstance instance, ServerSpec server) {
-        if (!instance.driverName().equals(DRIVER_NAME)) {
+        if (!List.of(DRIVER_NAME, MACHINE_DRIVER_NAME).contains(instance.driverName())) {
             throw new IllegalArgumentException("unknown driver=" + instance.driverName());
         }
+        bootCount++;
         addInstance(
                 instance,
                 server.listDiskNames().stream().map(instance::formatExportName).toList());
+    }
+
+    @Override
+    public Long findAdoptedMigration(ServerInstance instance) {
+        return transfers.containsKey(instance) ? transfers.get(instance).migrationIndex : null;
+    }
+
+    @Override
+    public void startIncomingInstance(ServerInstance instance, ServerSpec server, long migrationIndex) {
+        addInstance(instance, server.listDiskNames().stream().map(instance::formatExportName).toList());
+        transfers.put(instance, new SimulatedTransfer(scheduler, migrationIndex, instances.get(instance)));
+    }
+
+    @Override
+    public MigrationEndpoint listenForMemory(ServerInstance instance) {
+        String address = node.getName() + ":" + transfersByAddress.size();
+        transfersByAddress.put(address, getTransfer(instance));
+        return new MigrationEndpoint(address, "");
+    }
+
+    @Override
+    public void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint) {
+        SimulatedTransfer transfer = transfersByAddress.get(endpoint.address());
+        if (instances.containsKey(instance)) {
+            transfers.put(instance, transfer);
+            transfer.startSending(instances.get(instance), failsTransfers);
+        }
+    }
+
+    @Override
+    public boolean isMemoryTransferred(ServerInstance instance) {
+        return getTransfer(instance).isComplete();
+    }
+
+    @Override
+    public boolean resumeInstance(ServerInstance instance) {
+        if (transfers.containsKey(instance)) {
+            transfers.remove(instance).resumeMachine(instances.get(instance));
+        }
+        return true;
+    }
+
+    private SimulatedTransfer getTransfer(ServerInstance instance) {
+        if (!transfers.containsKey(instance)) {
+            throw new IllegalArgumentException("the machine has exited");
+        }
+        return transfers.get(instance);
     }
 
     @Override
@@ -113,5 +174,8 @@ final class SimulatedHost implements ServerDriver {
     public void killInstance(ServerInstance instance) {
         instances.getOrDefault(instance, List.of()).forEach(RecordAppender::stopAppending);
         instances.remove(instance);
+        if (transfers.containsKey(instance)) {
+            transfers.remove(instance).abortTransfer();
+        }
     }
 }

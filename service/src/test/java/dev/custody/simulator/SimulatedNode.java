@@ -97,7 +97,7 @@ final class SimulatedNode {
                 loop,
                 store,
                 shard.getClient(),
-                new Gateway(loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
+                new Gateway(getName(), loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
                 new JobController(region.getJobStore(), shard.getClient(), loop),
                 region);
     }

@@ -57,6 +57,16 @@ class SimulationTest {
     }
 
     @Test
+    void fencesOneSideOfEachHandover() {
+        runSeeds(HandoverSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
+    }
+
+    @Test
+    void keepsOneRunningMachineThroughMigrations() {
+        runSeeds(MigrationSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
+    }
+
+    @Test
     void repairsExactVersionsUnderWrites() {
         runSeeds(DamageSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
     }

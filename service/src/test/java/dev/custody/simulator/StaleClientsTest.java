@@ -259,7 +259,7 @@ final class StaleClientsTest {
 
         assertThat(first.tryWrite()).isEqualTo(DiskError.NOT_OWNER);
         pair.restartRegion(north, _ -> {});
-        var reattach = new GroupRequest.Attach("data", 1L, null, null, 7L, null);
+        var reattach = new GroupRequest.Attach("data", 1L, null, null, 7L, null, null);
         assertThat(north.awaitReply(GROUP_NAME, reattach).error()).isEqualTo(DiskError.NOT_OWNER);
         assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.NOT_OWNER);
         assertThat(attachDisk(EXPORT_NAME + "@1").tryWrite()).isEqualTo(DiskError.NOT_OWNER);

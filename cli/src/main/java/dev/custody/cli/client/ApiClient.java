@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import dev.custody.api.model.ServerList;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.AttachmentList;
@@ -169,6 +170,11 @@ public final class ApiClient {
     }
 
     /** A null {@code groupName} selects all groups. */
+    public ServerList listServers(@Nullable String groupName) {
+        String query = groupName == null ? "" : "?group=" + Names.checkName("group", groupName);
+        return sendRequest("/v1/servers" + query, null, ServerList.class);
+    }
+
     public AttachmentList listAttachments(@Nullable String groupName) {
         String query = groupName == null ? "" : "?group=" + Names.checkName("group", groupName);
         return sendRequest("/v1/attachments" + query, null, AttachmentList.class);

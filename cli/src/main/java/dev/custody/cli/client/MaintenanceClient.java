@@ -1,5 +1,11 @@
 package dev.custody.cli.client;
 
+import dev.custody.model.HandoverStatus;
+import dev.custody.model.ServerStatus;
+import dev.custody.api.model.NodeList;
+import dev.custody.api.model.ServerList;
+import dev.custody.api.model.ServerChangeView;
+import dev.custody.api.model.ServerChangeRequest;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.NodeChangeView;
@@ -61,6 +67,41 @@ public final class MaintenanceClient {
                 throw new IncompleteException("timeout: %s; the drain continues".formatted(state.message()));
             }
             progressListener.accept(state.message());
+            deadline.sleepFor(POLL_INTERVAL);
+        }
+    }
+
+    public NodeList listNodes() {
+        return retrier.retryRequest(region::listNodes);
+    }
+
+    public ServerList listServers(@Nullable String groupName) {
+        return retrier.retryRequest(() -> region.listServers(groupName));
+    }
+
+    public ServerChangeView changeServer(String groupName, String serverName, ServerChangeRequest request, boolean dryRun) {
+        String path = "/v1/groups/%s/servers/%s?dry_run=%s"
+                .formatted(Names.checkName("group", groupName), Names.checkName("server", serverName), dryRun);
+        return retrier.retryRequest(() -> region.sendChange(path, request, ServerChangeView.class, dryRun));
+    }
+
+    /** Waits until the migration or restart {@code requestId} has ended, and the server is no longer pending. */
+    public ServerStatus awaitServer(String groupName, String serverName, String requestId) {
+        while (true) {
+            ServerList list = listServers(groupName);
+            ServerStatus server = list.servers().stream().filter(entry -> entry.name().equals(serverName)).findFirst().orElse(null);
+            if (list.unavailableGroups().isEmpty()) {
+                if (server == null || server.handover() == null || !server.handover().requestId().equals(requestId)) {
+                    throw new IncompleteException("server %s/%s has been changed by another request".formatted(groupName, serverName));
+                }
+                if (server.handover().phase() != HandoverStatus.Phase.PENDING
+                        && (server.condition() == null || !server.condition().mayStillStart())) {
+                    return server;
+                }
+            }
+            if (deadline.hasExpired()) {
+                throw new IncompleteException("timeout: the request for server %s/%s continues".formatted(groupName, serverName));
+            }
             deadline.sleepFor(POLL_INTERVAL);
         }
     }

@@ -4,6 +4,6 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "attachment",
-        description = "See which NBD clients are connected, and clear the entries of those that have stopped.",
-        subcommands = {AttachmentListCommand.class, AttachmentClearCommand.class})
+        description = "See which NBD clients are connected, clear stopped ones, and declare a live migration.",
+        subcommands = {AttachmentListCommand.class, AttachmentClearCommand.class, AttachmentHandoverCommand.class})
 final class AttachmentCommands {}

@@ -1,5 +1,8 @@
 package dev.custody.cli.commands;
 
+import dev.custody.model.ServerAction;
+import dev.custody.cli.CommandException;
+import java.util.List;
 import dev.custody.api.model.NodeChangeView;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
@@ -17,6 +20,9 @@ final class NodeDrainCommand extends MaintenanceCommand {
     @Option(names = "--cancel", description = "Let the node hold replicas again.")
     private boolean cancel;
 
+    @Option(names = "--servers", description = "Also move its managed servers: running virtual machines live, and others by a restart.")
+    private boolean movesServers;
+
     @Override
     ApiClient selectRegion(ClusterClient cluster) {
         return node.locateRegion(cluster);
@@ -24,7 +30,19 @@ final class NodeDrainCommand extends MaintenanceCommand {
 
     @Override
     int runMaintenance(MaintenanceClient client) {
+        if (movesServers && (cancel || changeOptions.noWait)) {
+            throw new CommandException(ExitCode.USAGE, "--servers cannot be combined with --cancel or --no-wait");
+        }
+        var serverDrain = new ServerDrain(client, node.name, changeOptions.getRequestId());
+        List<ServerDrain.Move> moves = movesServers ? serverDrain.planMoves() : List.of();
+        moves.forEach(move -> output.printProgress(markDryRun(move.formatText())));
+        if (!changeOptions.dryRun && !changeOptions.confirmed && moves.stream().anyMatch(move -> move.action() == ServerAction.RESTART)) {
+            askForConfirmation("Restart the servers that cannot be migrated?");
+        }
         NodeChangeView accepted = client.setDraining(node.name, !cancel, changeOptions.dryRun);
+        if (!changeOptions.dryRun) {
+            serverDrain.runMoves(moves, output::printProgress);
+        }
         if (cancel || changeOptions.dryRun || changeOptions.noWait) {
             output.printResult(accepted, () -> markDryRun(accepted.message()));
             return ExitCode.DONE;

@@ -23,6 +23,7 @@ public final class ServiceCommands implements CommandProvider {
                 RegionCommands.class,
                 ReleaseCommand.class,
                 ResyncCommand.class,
+                ServerCommands.class,
                 StatusCommand.class,
                 TakeoverCommand.class);
     }

@@ -67,13 +67,28 @@ class VirtualMachineIT {
         assertThat(Files.readString(console))
                 .contains("unmounted after " + orderCount)
                 .doesNotContain("write failed", "I/O error");
-        String image = operator.exportBackup(backupId).resolve("data.raw").toString();
-        cluster.runProgram("e2fsck", "-fn", image).assertSuccess();
-        cluster.runProgram("debugfs", "-R", "dump /orders orders", image).assertSuccess();
-        assertThat(Files.readAllLines(cluster.getWorkingDirectory().resolve("orders")))
-                .isEqualTo(IntStream.rangeClosed(1, orderCount)
-                        .mapToObj(number -> "order " + number)
-                        .toList());
+        checkOrders(backupId, orderCount);
+    }
+
+    /** The orders after the tenth are only in the guest's memory until it shuts down. */
+    @Test
+    void keepsItsMemoryThroughMigrations() throws Exception {
+        Path sourceConsole = startMachine().workingDirectory().resolve("db.console");
+        waitForOrders(sourceConsole, 12);
+
+        cluster.runCustody("server", "migrate", "orders/db", "--to-host", "north-2").assertSuccess();
+        Operator.awaitCondition("the source has exited").until(() -> listMachines(NORTH).size() == 1);
+        Path targetConsole = listMachines(NORTH).getFirst().workingDirectory().resolve("db.console");
+        assertThat(targetConsole).isNotEqualTo(sourceConsole);
+        waitForOrders(targetConsole, 3);
+        cluster.runCustody("server", "migrate", "orders/db", "--to-host", HOST).assertSuccess();
+        waitForOrders(sourceConsole, countOrders(sourceConsole) + 3);
+
+        operator.splitGroup(SOUTH);
+        String backupId = operator.resyncGroup(NORTH, "protected");
+        String consoles = Files.readString(sourceConsole) + Files.readString(targetConsole);
+        assertThat(consoles).doesNotContain("write failed", "I/O error").containsOnlyOnce("unmounted after ");
+        checkOrders(backupId, Integer.parseInt(consoles.replaceAll("(?s).*unmounted after (\\d+).*", "$1")));
     }
 
     @Test
@@ -149,6 +164,16 @@ class VirtualMachineIT {
                 .hasSize(32)
                 .doesNotHaveDuplicates()
                 .startsWith("system", "data", "postgres-tablespace-");
+    }
+
+    private void checkOrders(String backupId, int orderCount) throws Exception {
+        String image = operator.exportBackup(backupId).resolve("data.raw").toString();
+        cluster.runProgram("e2fsck", "-fn", image).assertSuccess();
+        cluster.runProgram("debugfs", "-R", "dump /orders orders", image).assertSuccess();
+        assertThat(Files.readAllLines(cluster.getWorkingDirectory().resolve("orders")))
+                .isEqualTo(IntStream.rangeClosed(1, orderCount)
+                        .mapToObj(number -> "order " + number)
+                        .toList());
     }
 
     private ManagedProcess startMachine() throws IOException, InterruptedException {

@@ -95,13 +95,7 @@ public final class DiskReader {
                         ? null
                         : new Attachment.ServerIdentity(request.instanceId(), request.instanceNumber()),
                 state.getLogIndex(),
-                context.getRecoveryTerm());
-        if (request.instanceId() != null && state.getOwners().isFenced(attachment)) {
-            return refuseAttach(
-                    DiskError.NOT_OWNER,
-                    "server instance %s does not own disk %s of group %s"
-                            .formatted(request.instanceId(), disk.name(), context.getGroupName()));
-        }
+                context.getRecoveryTerm(), null);
         return new Attached(null, "", attachment, state.getWriter(diskNumber).sessionId());
     }
 

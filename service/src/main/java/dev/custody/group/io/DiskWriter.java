@@ -1,5 +1,6 @@
 package dev.custody.group.io;
 
+import dev.custody.group.state.Handover;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -61,9 +62,12 @@ public final class DiskWriter {
 
     public void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
         int diskNumber = request.attachment().diskNumber();
-        DiskError error = checkWritable(request.attachment(), 0, 0);
         GroupState state = context.getProposed();
-        if (error == null && state.getWriter(diskNumber).isStale(request.attachment(), request.gatewayId())) {
+        DiskError error = completeHandover(request.attachment());
+        if (error == null) {
+            error = checkWritable(request.attachment(), 0, 0);
+        }
+        if (error == null && state.isStale(request.attachment(), request.gatewayId())) {
             error = DiskError.STALE_ATTACHMENT;
         }
         // A gateway must be able to fence its own session, so that a refused write cannot take effect after a clear.
@@ -199,6 +203,32 @@ public final class DiskWriter {
         return nowMillis - shortageStartMillis < SPACE_TIMEOUT_MILLIS;
     }
 
+    /** The first write of a handover's target fences the source, unless that write is refused. */
+    private @Nullable DiskError completeHandover(Attachment attachment) {
+        GroupState state = context.getProposed();
+        Handover handover = state.getHandovers().findPendingHandover(attachment.diskNumber());
+        if (handover == null || !handover.hasTarget(attachment.diskNumber(), attachment.handoverConnectionId())) {
+            return null;
+        }
+        if (attachment.recoveryTerm() != context.getRecoveryTerm()) {
+            return DiskError.WRITER_FENCED;
+        }
+        if (state.getUnguardedWriters().refusesWrites(attachment)) {
+            return DiskError.STALE_CLIENTS;
+        }
+        context.propose(new GroupCommand.CompleteHandover(handover.serverName()));
+        return null;
+    }
+
+    /** The client of a handover's target may have left it for this connection, so that the target's write would be a late one. */
+    private void cancelOlderHandover(Attachment attachment) {
+        Handover handover = context.getProposed().getHandovers().findPendingHandover(attachment.diskNumber());
+        Handover.Target target = handover == null ? null : handover.targets().get(attachment.diskNumber());
+        if (handover != null && target != null && attachment.logIndex() >= target.logIndex()) {
+            context.propose(new GroupCommand.CancelHandover(handover.serverName(), "a connection that is newer than the target's has written"));
+        }
+    }
+
     private @Nullable DiskError checkWritable(Attachment attachment, long offset, long length) {
         if (attachment.backupId() != null) {
             return DiskError.READ_ONLY;
@@ -228,7 +258,7 @@ public final class DiskWriter {
         if (context.getProposed().getUnguardedWriters().refusesWrites(request.attachment())) {
             return DiskError.STALE_CLIENTS;
         }
-        return writer.isStale(request.attachment(), writer.gatewayId()) ? DiskError.STALE_ATTACHMENT : null;
+        return context.getProposed().isStale(request.attachment(), writer.gatewayId()) ? DiskError.STALE_ATTACHMENT : null;
     }
 
     private @Nullable DiskError proposeWrite(
@@ -256,6 +286,7 @@ public final class DiskWriter {
         if (request.data() == null && !requestSpaceForPartialBlocks(blocks)) {
             return DiskError.NO_SPACE;
         }
+        cancelOlderHandover(request.attachment());
         uncommittedWrites.addWrite(blocks, queued.takeGrant());
         rateLimiter.chargeRequest(request.countDataBytes());
         // Zeroes cross the link as a range, and a smaller write as a whole block.

@@ -1,5 +1,7 @@
 package dev.custody.group.primary;
 
+import dev.custody.model.HandoverStatus.Phase;
+import dev.custody.group.state.Handover;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     private final PrimaryContext context;
     private final long epoch;
+    private final long moveIndex;
     private final Supplier<@Nullable List<String>> stopRequestIds;
 
     /** Cached, because the supervisor asks on every tick. */
@@ -30,6 +33,7 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     PrimaryOwnerLog(PrimaryContext context, long epoch, Supplier<@Nullable List<String>> stopRequestIds) {
         this.context = context;
         this.epoch = epoch;
+        this.moveIndex = context.getCommitted().getHandovers().getMoveIndex();
         this.stopRequestIds = stopRequestIds;
     }
 
@@ -37,7 +41,7 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     public OwnerTable getOwnerTable() {
         GroupState state = context.getCommitted();
         long logIndex =
-                Math.max(state.getOwners().getLogIndex(), state.getServerStops().getLogIndex());
+                Math.max(state.getOwners().getLogIndex(), Math.max(state.getServerStops().getLogIndex(), state.getHandovers().getLogIndex()));
         if (logIndex != table.logIndex()) {
             table = new OwnerTable(
                     logIndex,
@@ -46,16 +50,16 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
                             : Map.of(),
                     state.getOwners().copyInstanceIds(),
                     new TreeMap<>(state.getServerStops().getStops()),
-                    state.getOwners().listKilledServers());
+                    state.getOwners().listKilledServers(), state.getHandovers().listHandovers().stream().filter(handover -> handover.instances() != null).toList());
         }
         return table;
     }
 
-    /** A plan that a proposed custody change has outdated assigns nothing, and is about to be replaced. */
+    /** A plan that a proposed custody change or move has outdated assigns nothing, and is about to be replaced. */
     @Override
     public long assignDisks(List<String> diskNames, DiskOwners.@Nullable Owner owner, @Nullable String serverName) {
         GroupState state = context.getProposed();
-        if (state.getCustody().isActiveSince(epoch)) {
+        if (state.getCustody().isActiveSince(epoch) && state.getHandovers().getMoveIndex() == moveIndex) {
             List<Integer> diskNumbers =
                     diskNames.stream().map(listDiskNames(state)::indexOf).toList();
             context.propose(new GroupCommand.AssignDisks(diskNumbers, owner, serverName, context.getRecoveryTerm()));
@@ -89,6 +93,21 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     @Override
     public void removeInstances(List<UUID> instanceIds) {
         context.propose(new GroupCommand.RemoveInstances(instanceIds, List.of()));
+    }
+
+    @Override
+    public void endMigration(Handover migration, @Nullable String cancellationReason) {
+        Handover latest = context.getProposed().getHandovers().findHandover(migration.serverName());
+        if (latest != null && latest.logIndex() == migration.logIndex() && latest.hasPhase(Phase.PENDING)) {
+            context.propose(cancellationReason == null
+                    ? new GroupCommand.CompleteHandover(migration.serverName())
+                    : new GroupCommand.CancelHandover(migration.serverName(), cancellationReason));
+        }
+    }
+
+    @Override
+    public boolean hasServerMoved() {
+        return context.getCommitted().getHandovers().getMoveIndex() != moveIndex;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.custody.group.primary;
 
+import dev.custody.group.state.Handovers;
+import dev.custody.group.state.GroupState;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.ServerSupervisor.Goal;
@@ -36,7 +38,11 @@ public final class ServerControl {
     /** The spec from which {@link #managedServers} was filtered; every tick needs the list. */
     private @Nullable GroupSpec listedSpec;
 
+    private long listedHandoverIndex;
     private List<ServerSpec> managedServers = List.of();
+
+    /** {@link Handovers#getMoveIndex} when {@link #order} was issued. */
+    private long orderedMoveIndex;
 
     public ServerControl(PrimaryContext context, ServerSupervisor supervisor) {
         this.context = context;
@@ -69,6 +75,9 @@ public final class ServerControl {
     public void advance(long nowMillis, boolean peerReachable) {
         List<ServerSpec> servers = listManagedServers();
         stopRequests.removeIf(request -> request.run() != null && request.run().answerIfClosed());
+        if (order != null && orderedMoveIndex != context.getCommitted().getHandovers().getMoveIndex()) {
+            issueOrder(new Order(order.goal(), order.epoch(), applyHosts(order.servers()), order.homeNode()));
+        }
         if (!stopRequests.isEmpty()) {
             return;
         }
@@ -120,6 +129,11 @@ public final class ServerControl {
         return new RegionHosts(context.getRegions().localRegion(), context.getHomeNode(), supervisor.listRegionHosts());
     }
 
+    public String getHost(ServerSpec server, GroupState state) {
+        String region = context.getRegions().localRegion();
+        return state.getHandovers().applyHost(server, region).chooseHost(region, context.getHomeNode());
+    }
+
     public boolean hasManagedServers() {
         return !listManagedServers().isEmpty();
     }
@@ -157,6 +171,7 @@ public final class ServerControl {
 
     private void issueOrder(Order newOrder) {
         order = newOrder;
+        orderedMoveIndex = context.getCommitted().getHandovers().getMoveIndex();
         ServerSupervisor.Plan plan = new ServerSupervisor.Plan(
                 context.getGroupId(),
                 context.getGroupName(),
@@ -206,12 +221,19 @@ public final class ServerControl {
     @SuppressWarnings("ReferenceEquality") // Comparing two equal specs on every tick costs more than filtering again.
     private List<ServerSpec> listManagedServers() {
         Layout layout = context.getCommitted().getChain().getLayout();
-        if (layout != null && layout.spec() != listedSpec) {
+        long handoverIndex = context.getCommitted().getHandovers().getLogIndex();
+        if (layout != null && (layout.spec() != listedSpec || handoverIndex != listedHandoverIndex)) {
+            listedHandoverIndex = handoverIndex;
             listedSpec = layout.spec();
-            managedServers = listedSpec.servers().stream()
+            managedServers = applyHosts(listedSpec.servers().stream()
                     .filter(server -> server.driver() != null)
-                    .toList();
+                    .toList());
         }
         return managedServers;
+    }
+
+    private List<ServerSpec> applyHosts(List<ServerSpec> servers) {
+        Handovers handovers = context.getCommitted().getHandovers();
+        return servers.stream().map(server -> handovers.applyHost(server, context.getRegions().localRegion())).toList();
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.group.primary;
 
+import dev.custody.group.state.Handover;
 import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.ServerStops;
 import dev.custody.model.RegionHosts;
@@ -46,14 +47,15 @@ public interface ServerSupervisor {
      * @param instanceIds the instances that may be running, by host and then by server name
      * @param stops by instance ID
      * @param killedServers those that a stop of the group has killed, since an instance last started
+     * @param migrations the latest handover of each managed server that had an instance then
      */
     record OwnerTable(
             long logIndex,
             Map<String, DiskOwners.Owner> owners,
             Map<String, Map<String, UUID>> instanceIds,
             Map<UUID, ServerStops.Stop> stops,
-            List<String> killedServers) {
-        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of(), Map.of(), Map.of(), List.of());
+            List<String> killedServers, List<Handover> migrations) {
+        public static final OwnerTable EMPTY = new OwnerTable(0, Map.of(), Map.of(), Map.of(), List.of(), List.of());
 
         public Map<String, UUID> getInstanceIds(String host) {
             return instanceIds.getOrDefault(host, Map.of());
@@ -74,6 +76,12 @@ public interface ServerSupervisor {
         boolean logStops(Map<UUID, ServerStops.Stop> stops);
 
         void removeInstances(List<UUID> instanceIds);
+
+        /** Proposes the end of a pending migration: its completion if {@code cancellationReason} is null. */
+        void endMigration(Handover migration, @Nullable String cancellationReason);
+
+        /** Returns whether a server has moved since the plan was made, so that the plan is about to be replaced. */
+        boolean hasServerMoved();
 
         /** Runs {@code callback} only if this node is still the group's primary after this call. */
         void confirmTerm(Runnable callback);

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param server null for a tool, whose export name has no epoch
  * @param logIndex the last committed entry at the attach; a later write through another gateway ends the right to write
  * @param recoveryTerm the placement's at the attach; {@code logIndex} is comparable only while it is unchanged
+ * @param handoverConnectionId null unless a handover has admitted the connection as its target
  */
 public record Attachment(
         @Wire(1) int diskNumber,
@@ -20,13 +21,17 @@ public record Attachment(
         @Wire(4) @Nullable String backupId,
         @Wire(5) @Nullable ServerIdentity server,
         @Wire(6) long logIndex,
-        @Wire(7) long recoveryTerm) {
+        @Wire(7) long recoveryTerm, @Wire(8) @Nullable Long handoverConnectionId) {
     /** The export name has {@code instanceId} for a managed server, {@code instanceNumber} for an external one, or neither. */
     public record ServerIdentity(
             @Wire(1) @Nullable UUID instanceId,
             @Wire(2) @Nullable Long instanceNumber) {}
 
     public Attachment(int diskNumber, long sizeBytes, long activeSinceEpoch, @Nullable String backupId) {
-        this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0, 0);
+        this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0, 0, null);
+    }
+
+    public Attachment markHandoverTarget(long connectionId) {
+        return new Attachment(diskNumber, sizeBytes, activeSinceEpoch, backupId, server, logIndex, recoveryTerm, connectionId);
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.group.rpc;
 
+import dev.custody.model.ServerStatus;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
@@ -164,6 +165,13 @@ public sealed interface GroupReply {
 
     @Wire(330)
     record Repairs(@Wire(1) List<RepairProgress> repairs) implements GroupReply {}
+    /** {@code servers} is empty unless the region is active. */
+    @Wire(340)
+    record Servers(@Wire(1) List<ServerStatus> servers, @Wire(2) long logIndex) implements GroupReply {}
+
+    /** {@code refusal} is null if the change was made, or would be. */
+    @Wire(341)
+    record ServerChanged(@Wire(1) @Nullable String refusal) implements GroupReply {}
 
     @Wire(6)
     record Acknowledged() implements GroupReply {}

@@ -1,5 +1,6 @@
 package dev.custody.group.rpc;
 
+import dev.custody.model.ServerAction;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -244,6 +245,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Attaches to a live disk or, with {@code backupId}, a backup's. The first five components are the export name's.
      *
      * @param unguardedWriter is logged before a successful reply, unless it is null
+     * @param connection null if the client is not going to write
      */
     @Wire(17)
     record Attach(
@@ -252,12 +254,34 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) @Nullable String backupId,
             @Wire(4) @Nullable UUID instanceId,
             @Wire(7) @Nullable Long instanceNumber,
-            @Wire(5) @Nullable UnguardedWriter unguardedWriter)
+            @Wire(5) @Nullable UnguardedWriter unguardedWriter, @Wire(8) @Nullable Connection connection)
             implements GroupRequest<GroupReply.Attached> {
         public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
-            this(diskName, epoch, backupId, null, null, null);
+            this(diskName, epoch, backupId, null, null, null, null);
         }
     }
+
+    /** An NBD connection to the gateway of {@code nodeName}. */
+    record Connection(@Wire(1) String nodeName, @Wire(2) long connectionId) {}
+
+    @Wire(340)
+    record ListServers() implements GroupRequest<GroupReply.Servers> {}
+
+    /**
+     * Moves or restarts a server.
+     *
+     * @param nodeName the target; optional for a restart, and for the end of a handover, whose target it must then be
+     * @param readLogIndex the change is refused if another request has declared a handover after this entry
+     */
+    @Wire(341)
+    record ChangeServer(
+            @Wire(1) String serverName,
+            @Wire(2) ServerAction action,
+            @Wire(3) @Nullable String nodeName,
+            @Wire(4) String requestId,
+            @Wire(5) long readLogIndex,
+            @Wire(6) boolean dryRun)
+            implements GroupRequest<GroupReply.ServerChanged> {}
 
     /**
      * Makes {@code sessionId}, which is random, the disk's only writer if {@code expectedSessionId} is the current one.

@@ -106,7 +106,7 @@ public record AuditedChange(
             case GroupCommand.WriteBlocks _,
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,
-                    GroupCommand.ClaimDisk _,
+                    GroupCommand.ClaimDisk _, GroupCommand.HandoverCommand _,
                     GroupCommand.RemoveInstances _,
                     GroupCommand.UnguardedWriterCommand _,
                     GroupCommand.SetEnforcement _,

@@ -1,5 +1,6 @@
 package dev.custody.group.state;
 
+import dev.custody.model.HandoverStatus;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
@@ -110,6 +111,32 @@ public sealed interface GroupCommand {
     record ClaimDisk(
             @Stored("diskNumber") int diskNumber,
             @Stored("instanceNumber") long instanceNumber) implements GroupCommand {}
+
+    /** A change of {@link Handovers}. */
+    sealed interface HandoverCommand extends GroupCommand {}
+
+    /** A restart completes at once, and has no {@code diskNumbers}, because its source must be able to flush. */
+    @Stored("DeclareHandover")
+    record DeclareHandover(
+            @Stored("serverName") String serverName,
+            @Stored("status") HandoverStatus status,
+            @Stored("diskNumbers") List<Integer> diskNumbers,
+            @Stored("instances") Handover.@Nullable Instances instances)
+            implements HandoverCommand {}
+
+    @Stored("AdmitHandoverTarget")
+    record AdmitHandoverTarget(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("connectionId") long connectionId,
+            @Stored("instanceNumber") @Nullable Long instanceNumber)
+            implements HandoverCommand {}
+
+    /** Fences every connection to the server's disks except the admitted ones. */
+    @Stored("CompleteHandover")
+    record CompleteHandover(@Stored("serverName") String serverName) implements HandoverCommand {}
+
+    @Stored("CancelHandover")
+    record CancelHandover(@Stored("serverName") String serverName, @Stored("reason") String reason) implements HandoverCommand {}
 
     /** Adds or replaces entries of {@link ServerStops}. It never replaces that of a killed instance. */
     @Stored("StopInstances")

@@ -1,5 +1,6 @@
 package dev.custody.group.state;
 
+import dev.custody.group.rpc.Attachment;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.CustodyRecord;
@@ -105,6 +106,9 @@ public final class GroupState {
 
     @Stored("owners")
     private final DiskOwners owners = new DiskOwners();
+
+    @Stored("handovers")
+    private final Handovers handovers = new Handovers();
 
     @Stored("serverStops")
     private final ServerStops serverStops = new ServerStops();
@@ -315,6 +319,26 @@ public final class GroupState {
         return serverStops;
     }
 
+    public Handovers getHandovers() {
+        return handovers;
+    }
+
+    /** Returns whether a gateway other than {@code gatewayId} has written since {@code attachment} was granted. */
+    public boolean isStale(Attachment attachment, long gatewayId) {
+        return getWriter(attachment.diskNumber()).isStale(handovers.resolveAttachIndex(attachment), gatewayId);
+    }
+
+    /** Ends the disk's session, and makes all earlier attachments stale. */
+    void fenceWriter(int diskNumber) {
+        writers.put(diskNumber, new WriterState(0, 0, 0, logIndex, logIndex));
+        unguardedWriters.recordTrackedSession(diskNumber);
+    }
+
+    void assignDisks(GroupCommand.AssignDisks assignment) {
+        owners.apply(logIndex, assignment);
+        serverStops.removePredecessor(assignment);
+    }
+
     public DiskOwners getOwners() {
         return owners;
     }
@@ -431,6 +455,9 @@ public final class GroupState {
         suspension.applyCommand(command, this);
         if (custody.activeSinceEpoch() != previousActiveSinceEpoch) {
             owners.removeOwners();
+            handovers.removeHandovers(index);
+        } else if (command instanceof GroupCommand.ChangeSpec) {
+            handovers.recordSpecChange(index, previousLayout, chain.getLayout());
         }
         if (command instanceof GroupCommand.ChangeSpec
                 || command instanceof GroupCommand.ConfirmSpec
@@ -476,10 +503,14 @@ public final class GroupState {
                     owners.recordRecovery(index);
                 }
             }
-            case GroupCommand.ClaimDisk claim -> owners.claimDisk(claim);
+            case GroupCommand.HandoverCommand handoverCommand -> handovers.apply(index, handoverCommand, this);
+            case GroupCommand.ClaimDisk claim -> {
+                owners.claimDisk(claim);
+                handovers.recordNewOwner(index, List.of(claim.diskNumber()));
+            }
             case GroupCommand.AssignDisks assignment -> {
-                owners.apply(index, assignment);
-                serverStops.removePredecessor(assignment);
+                assignDisks(assignment);
+                handovers.recordNewOwner(index, assignment.diskNumbers());
             }
             case GroupCommand.StopInstances stop -> {
                 owners.recordKills(stop.listKills());

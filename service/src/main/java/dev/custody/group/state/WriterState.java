@@ -1,6 +1,5 @@
 package dev.custody.group.state;
 
-import dev.custody.group.rpc.Attachment;
 import dev.custody.model.Stored;
 
 /**
@@ -28,9 +27,9 @@ public record WriterState(
         return new WriterState(sessionId, newSequence, gatewayId, index, fenceIndex);
     }
 
-    /** Returns whether a gateway other than {@code attachedGatewayId} has written since {@code attachment} was granted. */
-    public boolean isStale(Attachment attachment, long attachedGatewayId) {
-        return attachment.logIndex() < computeFenceIndex(attachedGatewayId);
+    /** Returns whether a gateway other than {@code attachedGatewayId} has written after the entry {@code attachIndex}. */
+    boolean isStale(long attachIndex, long attachedGatewayId) {
+        return attachIndex < computeFenceIndex(attachedGatewayId);
     }
 
     private long computeFenceIndex(long writingGatewayId) {

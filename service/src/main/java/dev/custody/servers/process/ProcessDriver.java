@@ -1,5 +1,6 @@
 package dev.custody.servers.process;
 
+import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.model.DriverType;
 import dev.custody.model.ServerSpec;
 import dev.custody.security.NbdUrls;
@@ -42,6 +43,7 @@ public final class ProcessDriver implements ServerDriver {
     private final Map<UUID, ProcessRecord> records = new ConcurrentHashMap<>();
     private final List<ServerInstance> adoptedInstances = new ArrayList<>();
     private final Map<String, Duration> adoptedStopGraces = new HashMap<>();
+    private final Map<UUID, Long> adoptedMigrationIndexes = new HashMap<>();
     private final ProcessScanner scanner = new ProcessScanner();
 
     /** The stopping instances whose processes outside the session have not got SIGTERM yet. */
@@ -142,7 +144,62 @@ public final class ProcessDriver implements ServerDriver {
 
     @Override
     public void startInstance(ServerInstance instance, ServerSpec server) throws IOException {
-        ProcessBuilder builder = createProcessBuilder(instance, server);
+        startProcess(instance, server, null);
+    }
+
+    @Override
+    public @Nullable Long findAdoptedMigration(ServerInstance instance) {
+        return adoptedMigrationIndexes.get(instance.instanceId());
+    }
+
+    @Override
+    public void startIncomingInstance(ServerInstance instance, ServerSpec server, long migrationIndex) throws IOException {
+        if (!hasQemuDefinition(instance)) {
+            throw new IllegalArgumentException("driver=%s does not have type qemu".formatted(instance.driverName()));
+        }
+        startProcess(instance, server, migrationIndex);
+    }
+
+    @Override
+    public @Nullable MigrationEndpoint listenForMemory(ServerInstance instance) throws IOException {
+        QemuMigration migration = getMigration(instance);
+        try {
+            var _ = migration.monitor().queryStatus();
+        } catch (IOException _) {
+            // The monitor does not answer until the disks are attached.
+            return null;
+        }
+        return migration.listenForMemory(URI.create(gatewayUrl).getHost());
+    }
+
+    @Override
+    public void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint) throws IOException {
+        getMigration(instance).sendMemory(migrationIndex, endpoint);
+    }
+
+    @Override
+    public boolean isMemoryTransferred(ServerInstance instance) throws IOException {
+        return getMigration(instance).isMemoryTransferred();
+    }
+
+    /** The next inspection finds a machine that has exited. */
+    @Override
+    public boolean resumeInstance(ServerInstance instance) throws IOException {
+        ProcessRecord record = getRecord(instance);
+        return record.findLiveLeader() == null || findMonitor(record) == null || getMigration(instance).resumeMachine();
+    }
+
+    private QemuMigration getMigration(ServerInstance instance) throws IOException {
+        ProcessRecord record = getRecord(instance);
+        QemuMonitor monitor = findMonitor(record);
+        if (monitor == null || record.findLiveLeader() == null) {
+            throw new IOException("no virtual machine is running; see " + store.getLogFile(instance));
+        }
+        return new QemuMigration(monitor);
+    }
+
+    private void startProcess(ServerInstance instance, ServerSpec server, @Nullable Long migrationIndex) throws IOException {
+        ProcessBuilder builder = createProcessBuilder(instance, server, migrationIndex != null);
         QemuMonitor monitor = hasQemuDefinition(instance) ? QemuMonitor.chooseSocket(instance) : null;
         ProcessRecord record = store.createRecord(
                 instance,
@@ -151,6 +208,9 @@ public final class ProcessDriver implements ServerDriver {
                         monitor == null ? null : monitor.socket().toString()));
         if (monitor != null) {
             monitor.createDirectory();
+            if (migrationIndex != null) {
+                new QemuMigration(monitor).writeIndex(migrationIndex);
+            }
         }
         long pid = builder.start().pid();
         records.put(instance.instanceId(), record);
@@ -263,9 +323,14 @@ public final class ProcessDriver implements ServerDriver {
         knownProcesses.put(record.instance().instanceId(), processes);
         records.putIfAbsent(record.instance().instanceId(), record);
         adoptedInstances.add(record.instance());
+        QemuMonitor monitor = findMonitor(record);
+        Long migrationIndex = monitor == null ? null : new QemuMigration(monitor).readIndex();
+        if (migrationIndex != null) {
+            adoptedMigrationIndexes.put(record.instance().instanceId(), migrationIndex);
+        }
     }
 
-    private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server) {
+    private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server, boolean isIncoming) {
         ProcessDefinition definition = definitions.get(instance.driverName());
         if (definition == null) {
             throw new IllegalArgumentException("driver=%s is not in this node's configuration, which defines %s"
@@ -279,6 +344,9 @@ public final class ProcessDriver implements ServerDriver {
                     URI.create(gatewayUrl),
                     gatewaySocket.formatClientPath(store.getWorkingDirectory(instance)),
                     QemuMonitor.chooseSocket(instance).socket()));
+        }
+        if (isIncoming) {
+            command.addAll(List.of("-S", "-incoming", "defer"));
         }
         ProcessBuilder builder = ProcessSessions.createProcessBuilder(
                 store.wrapCommand(instance, command), store.getWorkingDirectory(instance), store.getLogFile(instance));

@@ -1,5 +1,6 @@
 package dev.custody.servers.process;
 
+import java.nio.file.DirectoryStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -27,6 +28,8 @@ record QemuMonitor(Path socket) {
     /** A frozen machine must not delay its SIGKILL. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    private record Command(String execute, Map<String, ?> arguments) {}
+
     /** The socket is outside the data directory, because the machine outlives a wipe or a restore of that. */
     static QemuMonitor chooseSocket(ServerInstance instance) {
         return new QemuMonitor(Path.of(System.getProperty("java.io.tmpdir"), "custody-" + instance.instanceId(), "qmp")
@@ -40,13 +43,20 @@ record QemuMonitor(Path socket) {
     }
 
     void deleteDirectory() throws IOException {
-        Files.deleteIfExists(socket);
-        Files.deleteIfExists(socket.getParent());
+        if (!Files.exists(socket.getParent())) {
+            return;
+        }
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(socket.getParent())) {
+            for (Path file : files) {
+                Files.deleteIfExists(file);
+            }
+        }
+        Files.delete(socket.getParent());
     }
 
     /** Asks the guest to shut down. QEMU exits once it has. */
     void sendSystemPowerdown() throws IOException {
-        if (runCommand("query-status").path("status").asText().equals("paused")) {
+        if (queryStatus().equals("paused")) {
             runCommand("cont");
         }
         runCommand("system_powerdown");
@@ -54,7 +64,7 @@ record QemuMonitor(Path socket) {
 
     /** QEMU pauses a guest at ENOSPC. This resumes it, which repeats the write and pauses it again if that fails. */
     State inspectAndResume() throws IOException {
-        return switch (runCommand("query-status").path("status").asText()) {
+        return switch (queryStatus()) {
             case "running" -> State.RUNNING;
             case "io-error" -> {
                 runCommand("cont");
@@ -64,8 +74,16 @@ record QemuMonitor(Path socket) {
         };
     }
 
-    private JsonNode runCommand(String command) throws IOException {
-        var exchange = new FutureTask<>(() -> sendCommands(socket, List.of("qmp_capabilities", command)));
+    String queryStatus() throws IOException {
+        return runCommand("query-status").path("status").asText();
+    }
+
+    JsonNode runCommand(String command) throws IOException {
+        return runCommand(command, Map.of());
+    }
+
+    JsonNode runCommand(String command, Map<String, ?> arguments) throws IOException {
+        var exchange = new FutureTask<>(() -> sendCommands(socket, List.of(new Command("qmp_capabilities", Map.of()), new Command(command, arguments))));
         Thread.startVirtualThread(exchange);
         try {
             return exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).path("return");
@@ -78,18 +96,18 @@ record QemuMonitor(Path socket) {
     }
 
     /** Returns the last reply. The greeting and events are skipped. */
-    private static JsonNode sendCommands(Path socket, List<String> commands) throws IOException {
+    private static JsonNode sendCommands(Path socket, List<Command> commands) throws IOException {
         try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socket))) {
             MappingIterator<JsonNode> messages =
                     MAPPER.readerFor(JsonNode.class).readValues(Channels.newInputStream(channel));
             JsonNode message = messages.nextValue();
-            for (String command : commands) {
-                Channels.newOutputStream(channel).write(MAPPER.writeValueAsBytes(Map.of("execute", command)));
+            for (Command command : commands) {
+                Channels.newOutputStream(channel).write(MAPPER.writeValueAsBytes(command));
                 do {
                     message = messages.nextValue();
                 } while (message.has("event"));
                 if (!message.has("return")) {
-                    throw new IOException("command=%s failed: %s".formatted(command, message));
+                    throw new IOException("command=%s failed: %s".formatted(command.execute(), message));
                 }
             }
             return message;

@@ -26,6 +26,6 @@ final class DiskOwnersTest {
 
     private boolean isFenced(Long instanceNumber) {
         return owners.isFenced(
-                new Attachment(0, 4096, 1, null, new Attachment.ServerIdentity(null, instanceNumber), 2, 0));
+                new Attachment(0, 4096, 1, null, new Attachment.ServerIdentity(null, instanceNumber), 2, 0, null));
     }
 }

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.CloneStep.class),
     @JsonSubTypes.Type(Event.Resize.class),
     @JsonSubTypes.Type(Event.Reconnection.class),
+    @JsonSubTypes.Type(Event.Handover.class),
     @JsonSubTypes.Type(Event.AttachedRestore.class),
     @JsonSubTypes.Type(Event.StaleClientProbe.class),
     @JsonSubTypes.Type(Event.RemainingCopies.class),
@@ -172,4 +173,15 @@ public sealed interface Event {
 
     /** The disks after the last resync. There is one for each region, with a planned failover between them. */
     record FinalImage(String group, String region, long epoch, List<CellRun> image) implements GroupEvent {}
+
+    /** After {@code ending}, the side of a handover that it must have fenced wrote to each of the server's disks. */
+    record Handover(String group, String sourceGateway, String targetGateway, Interval time, Ending ending, boolean acknowledged) implements GroupEvent {
+        /** The first two fence the source, and the others the target. */
+        public enum Ending {
+            FIRST_WRITE,
+            COMPLETION,
+            CANCELLATION,
+            RECONNECTION
+        }
+    }
 }

@@ -14,6 +14,11 @@ final class GroupDefinitions {
     /** Only an {@link AbandoningWriter} writes to it. */
     static final String RECONNECTED_DISK = "reconnected";
 
+    /** Only a {@link MigratingWriter} uses it. */
+    static final String MIGRATING_SERVER = "migrating";
+
+    static final List<String> MIGRATING_DISKS = List.of("migrating-0", "migrating-1");
+
     private GroupDefinitions() {}
 
     /** {@code growingBytes} is null for a run with custody changes only, which has no such disk and no automatic takeover. */
@@ -27,6 +32,7 @@ final class GroupDefinitions {
         if (growingBytes != null) {
             disks.add(new GroupFile.Disk(GROWING_DISK, growingBytes.toString()));
         }
+        List<GroupFile.Disk> migratingDisks = MIGRATING_DISKS.stream().map(name -> new GroupFile.Disk(name, Integer.toString(CellCodec.BLOCK_BYTES))).toList();
         return new GroupFile.Group(
                 group,
                 region,
@@ -34,7 +40,7 @@ final class GroupDefinitions {
                 Recorder.RPO.toSeconds() + "s",
                 workload.usesStrictRpo() ? GroupSpec.RpoPolicy.STRICT : null,
                 null,
-                List.of(new GroupFile.Server("server", null, null, null, null, disks)),
+                List.of(new GroupFile.Server(MIGRATING_SERVER, null, null, null, null, migratingDisks), new GroupFile.Server("server", null, null, null, null, disks)),
                 growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",
                 null,
                 null,

@@ -100,6 +100,8 @@ public final class Recorder {
                 pointReaders.add(reader);
                 executor.execute(() -> runOrRecordStall(group, reader::readUntilStopped));
             }
+            var migratingWriter = new MigratingWriter(context, group, region, new Random((region + group).hashCode()));
+            executor.execute(() -> runOrRecordStall(group, migratingWriter::writeUntilStopped));
         }
         var jobs = new GroupJobs(context, group);
         if (hasOperator) {

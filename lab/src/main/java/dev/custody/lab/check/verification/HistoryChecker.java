@@ -57,6 +57,7 @@ public final class HistoryChecker {
                         selectEvents(events, Event.Resize.class).findAny().isEmpty();
                     case NO_LATE_WRITE ->
                         selectEvents(events, Event.Reconnection.class).findAny().isEmpty();
+case FENCED_HANDOVER -> selectEvents(events, Event.Handover.class).findAny().isEmpty();
                     case NO_STALE_WRITE ->
                         !getStart(events).faultsRecorded()
                                 || selectEvents(events, Event.StaleClientProbe.class)
@@ -100,6 +101,7 @@ public final class HistoryChecker {
         new BranchCheck(record, lineage, start).checkBranches();
         new OperationCheck(record, lineage, lagCheck).checkOperations();
         LateWriteCheck.checkReconnections(record);
+        LateWriteCheck.checkHandovers(record);
         if (start.faultsRecorded()) {
             lagCheck.checkAcknowledgements(faults, start.strictRpo());
             ReleaseCheck.checkReleases(record, faults);

@@ -1,0 +1,36 @@
+package dev.custody.cli.commands;
+
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.client.MaintenanceClient;
+import dev.custody.model.ServerAction;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "handover", description = "Declare an external server's live migration, before its target attaches.")
+final class AttachmentHandoverCommand extends ServerChangeCommand {
+    @Option(names = "--to-node", paramLabel = "NODE", description = "The node whose gateway the target uses. Optional with --cancel or --complete.")
+    private @Nullable String nodeName;
+
+    @Option(names = "--cancel", description = "Fence the target instead. It is refused once the source is fenced.")
+    private boolean cancel;
+
+    @Option(names = "--complete", description = "Fence the source now, and not at the target's first write.")
+    private boolean complete;
+
+    @Override
+    int runMaintenance(MaintenanceClient client) {
+        if (cancel && complete) {
+            throw new CommandException(ExitCode.USAGE, "pass only one of --cancel and --complete");
+        }
+        if (cancel || complete) {
+            return runChange(client, cancel ? ServerAction.CANCEL_HANDOVER : ServerAction.COMPLETE_HANDOVER, nodeName);
+        }
+        if (nodeName == null) {
+            throw new CommandException(ExitCode.USAGE, "pass --to-node NODE, --cancel or --complete");
+        }
+        return runChange(client, ServerAction.DECLARE_HANDOVER, nodeName);
+    }
+}

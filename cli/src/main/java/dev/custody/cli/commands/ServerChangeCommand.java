@@ -1,0 +1,43 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.ServerChangeRequest;
+import dev.custody.api.model.ServerChangeView;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.MaintenanceClient;
+import dev.custody.model.ServerAction;
+import dev.custody.model.ServerStatus;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+
+/** A command that changes one server. */
+abstract class ServerChangeCommand extends MaintenanceCommand {
+    @Mixin
+    private ServerReference server;
+
+    @Override
+    final ApiClient selectRegion(ClusterClient cluster) {
+        return server.locateRegion(cluster);
+    }
+
+    final ServerChangeView sendChange(MaintenanceClient client, ServerAction action, @Nullable String nodeName, boolean dryRun) {
+        var request = new ServerChangeRequest(changeOptions.getRequestId(), action, nodeName);
+        return client.changeServer(server.getGroupName(), server.getServerName(), request, dryRun);
+    }
+
+    /** Returns an {@link ExitCode}. */
+    final int runChange(MaintenanceClient client, ServerAction action, @Nullable String nodeName) {
+        ServerChangeView accepted = sendChange(client, action, nodeName, changeOptions.dryRun);
+        if (changeOptions.dryRun) {
+            output.printResult(accepted, () -> markDryRun("the request would be accepted"));
+            return ExitCode.DONE;
+        }
+        boolean waits = !changeOptions.noWait && (action == ServerAction.MIGRATE || action == ServerAction.RESTART);
+        ServerStatus status = waits
+                ? client.awaitServer(server.getGroupName(), server.getServerName(), changeOptions.getRequestId())
+                : accepted.server();
+        output.printResult(new ServerChangeView(false, status), () -> ServerReport.formatServer(status));
+        return waits && !ServerReport.hasMoveSucceeded(status) ? ExitCode.ERROR : ExitCode.DONE;
+    }
+}

@@ -1,0 +1,80 @@
+package dev.custody.api;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ServerChangeRequest;
+import dev.custody.api.model.ServerChangeView;
+import dev.custody.api.model.ServerList;
+import dev.custody.control.ChangeScope;
+import dev.custody.control.Region;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Names;
+import dev.custody.model.Placement;
+import dev.custody.model.ServerAction;
+import dev.custody.model.ServerStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Listing servers, and handing over, migrating or restarting one. */
+record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
+    private static final String DRY_RUN = "dry_run";
+
+    List<Route> listRoutes() {
+        return List.of(
+                Route.createGet("/v1/servers", this::listServers, "group"),
+                Route.createChange("/v1/groups/{name}/servers/{server}", "change_server", this::changeServer, DRY_RUN));
+    }
+
+    private ServerList listServers(ApiCall call) {
+        String groupName = call.findQueryParameter("group");
+        List<String> groupNames = groupName == null
+                ? region.listPlacements().stream().map(Placement::groupName).sorted().toList()
+                : List.of(finder.findGroup(groupName, GroupCalls.QUERY_TIMEOUT).placement().groupName());
+        Map<String, GroupReply.Servers> replies =
+                new TreeMap<>(calls.callGroups(groupNames, _ -> new GroupRequest.ListServers(), GroupCalls.QUERY_TIMEOUT));
+        return new ServerList(
+                region.getName(),
+                replies.values().stream().flatMap(reply -> reply.servers().stream()).toList(),
+                groupNames.stream().filter(name -> !replies.containsKey(name)).toList());
+    }
+
+    private ServerChangeView changeServer(ApiCall call) {
+        boolean dryRun = call.getFlag(DRY_RUN);
+        ServerChangeRequest request = readRequest(call);
+        String groupName = finder.findGroup(call.getPathParameter("name"), GroupCalls.COMMAND_TIMEOUT).placement().groupName();
+        String serverName = ApiException.validateInput(() -> Names.checkName("server", call.getPathParameter("server")));
+        long readLogIndex = readServers(groupName).logIndex();
+        call.beginChange(ChangeScope.createForServer(groupName, serverName));
+        var change = new GroupRequest.ChangeServer(
+                serverName, request.action(), request.toNode(), request.requestId(), readLogIndex, dryRun);
+        String refusal = calls.callGroup(groupName, change, GroupCalls.COMMAND_TIMEOUT).refusal();
+        if (refusal != null) {
+            throw new ApiException(ApiError.Code.REFUSED, "server %s/%s: %s".formatted(groupName, serverName, refusal));
+        }
+        ServerStatus server = readServers(groupName).servers().stream()
+                .filter(candidate -> candidate.name().equals(serverName))
+                .findFirst()
+                .orElseThrow(() -> ApiException.createUnavailable(groupName));
+        return new ServerChangeView(dryRun, server);
+    }
+
+    private static ServerChangeRequest readRequest(ApiCall call) {
+        ServerChangeRequest request = call.readBody(ServerChangeRequest.class);
+        ApiCall.checkPresent("request_id", request.requestId());
+        ApiCall.checkPresent("action", request.action());
+        var _ = ApiException.validateInput(() -> Names.checkId("request", request.requestId()));
+        if (request.action() == ServerAction.DECLARE_HANDOVER || request.action() == ServerAction.MIGRATE) {
+            ApiCall.checkPresent("to_node", request.toNode());
+        }
+        String nodeName = request.toNode();
+        if (nodeName != null) {
+            var _ = ApiException.validateInput(() -> Names.checkName("node", nodeName));
+        }
+        return request;
+    }
+
+    private GroupReply.Servers readServers(String groupName) {
+        return calls.callGroup(groupName, new GroupRequest.ListServers(), GroupCalls.COMMAND_TIMEOUT);
+    }
+}

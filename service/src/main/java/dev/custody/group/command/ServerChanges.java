@@ -1,0 +1,214 @@
+package dev.custody.group.command;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest.ChangeServer;
+import dev.custody.group.state.DiskOwners.Owner;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.Handover;
+import dev.custody.group.state.ServerStops;
+import dev.custody.mirror.Layout;
+import dev.custody.model.DriverType;
+import dev.custody.model.HandoverStatus;
+import dev.custody.model.HandoverStatus.Kind;
+import dev.custody.model.HandoverStatus.Phase;
+import dev.custody.model.RegionHosts;
+import dev.custody.model.ServerAction;
+import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerSpec;
+import dev.custody.model.ServerStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Lists a group's servers, and hands over, migrates or restarts one. A method that returns a string returns its refusal, or null. */
+public record ServerChanges(PrimaryContext context, ServerControl servers) {
+    public GroupReply.Servers listServers() {
+        GroupState state = context.getCommitted();
+        Layout layout = state.getChain().getLayout();
+        if (layout == null || !state.getCustody().current().isActive()) {
+            return new GroupReply.Servers(List.of(), state.getLogIndex());
+        }
+        Map<String, ServerCondition> conditions = mapConditions();
+        List<ServerStatus> statuses = layout.spec().servers().stream()
+                .map(server -> {
+                    Handover handover = state.getHandovers().findHandover(server.name());
+                    return new ServerStatus(
+                            context.getGroupName(),
+                            server.name(),
+                            server.driver(),
+                            server.driver() == null ? null : servers.getHost(server, state),
+                            conditions.get(server.name()),
+                            handover == null ? null : handover.status());
+                })
+                .toList();
+        return new GroupReply.Servers(statuses, state.getLogIndex());
+    }
+
+    public void changeServer(ChangeServer request, Consumer<GroupReply> respond) {
+        var reply = new GroupReply.ServerChanged(applyChange(request));
+        context.publish(() -> respond.accept(reply));
+    }
+
+    private @Nullable String applyChange(ChangeServer request) {
+        GroupState state = context.getProposed();
+        if (!state.getCustody().current().isActive()) {
+            return "the group is not active in region " + context.getRegions().localRegion();
+        }
+        ServerSpec server = getLayout().spec().findServer(request.serverName());
+        if (server == null) {
+            return "the group has no such server";
+        }
+        Handover latest = state.getHandovers().findHandover(server.name());
+        boolean isRepeated = latest != null && latest.status().requestId().equals(request.requestId());
+        if (latest != null && !isRepeated && latest.logIndex() > request.readLogIndex()) {
+            return "request %s has changed the server meanwhile".formatted(latest.status().requestId());
+        }
+        if (request.action() == ServerAction.COMPLETE_HANDOVER || request.action() == ServerAction.CANCEL_HANDOVER) {
+            return latest == null ? "it has no handover" : endHandover(request, latest);
+        }
+        if (latest != null && isRepeated) {
+            return checkRepetition(request, latest.status());
+        }
+        // An external target that has attached may be the running guest, and one that has not has nothing to lose.
+        if (latest != null && latest.hasPhase(Phase.PENDING) && (latest.instances() != null || !latest.targets().isEmpty())) {
+            return "its handover to node %s is pending, and must first be completed or cancelled".formatted(latest.status().toNode());
+        }
+        if (request.nodeName() != null && servers.describeHosts().hosts().stream().noneMatch(host -> host.name().equals(request.nodeName()))) {
+            return "region %s has no node %s".formatted(context.getRegions().localRegion(), request.nodeName());
+        }
+        if (request.action() != ServerAction.DECLARE_HANDOVER) {
+            return server.driver() == null
+                    ? "it has no driver; declare its hypervisor's migration with `custody attachment handover`"
+                    : moveServer(request, server);
+        }
+        if (server.driver() != null) {
+            return "it has a driver; use `custody server migrate`";
+        }
+        declareHandover(request, requireNonNull(request.nodeName()), server.listDiskNames(), null);
+        return null;
+    }
+
+    private static @Nullable String checkRepetition(ChangeServer request, HandoverStatus latest) {
+        return latest.kind() == getKind(request) && matchesTarget(request, latest)
+                ? null
+                : "request %s has already made another change".formatted(request.requestId());
+    }
+
+    private @Nullable String endHandover(ChangeServer request, Handover handover) {
+        HandoverStatus status = handover.status();
+        boolean completes = request.action() == ServerAction.COMPLETE_HANDOVER;
+        if (!matchesTarget(request, status)) {
+            return "its latest handover is to node %s, not to node %s".formatted(status.toNode(), request.nodeName());
+        }
+        if (handover.hasPhase(Phase.COMPLETED)) {
+            return completes ? null : "its handover to node %s has already fenced the source".formatted(status.toNode());
+        }
+        if (handover.hasPhase(Phase.CANCELLED)) {
+            return completes ? "its handover was cancelled: " + status.reason() : null;
+        }
+        if (completes && status.kind() != Kind.EXTERNAL) {
+            return "a managed server's migration completes by itself";
+        }
+        if (completes && handover.targets().size() < handover.diskNumbers().size()) {
+            return "only %d of its %d disks have been attached on node %s"
+                    .formatted(handover.targets().size(), handover.diskNumbers().size(), status.toNode());
+        }
+        proposeUnlessDryRun(request, completes
+                ? new GroupCommand.CompleteHandover(handover.serverName())
+                : new GroupCommand.CancelHandover(handover.serverName(), "request %s has cancelled it".formatted(request.requestId())));
+        return null;
+    }
+
+    private @Nullable String moveServer(ChangeServer request, ServerSpec server) {
+        GroupState state = context.getProposed();
+        RegionCustody custody = state.getCustody();
+        if (custody.getPeerEpoch() > custody.current().epoch()) {
+            return "the peer region holds newer custody, so no instance starts in this one";
+        }
+        String sourceHost = servers.getHost(server, state);
+        String targetHost = requireNonNullElse(request.nodeName(), sourceHost);
+        RegionHosts hosts = servers.describeHosts();
+        ServerSpec moved = server.withHost(hosts.regionName(), targetHost);
+        Refusal refusal = new ServerCheck(hosts).checkFailoverTarget(getLayout().spec().withServers(context.getGroupName(), List.of(moved)));
+        if (refusal != null) {
+            return refusal.message();
+        }
+        UUID sourceId = state.getOwners().copyInstanceIds().getOrDefault(sourceHost, Map.of()).get(server.name());
+        boolean isStopping = sourceId != null && state.getServerStops().getStops().containsKey(sourceId);
+        Owner source = sourceId == null ? null : new Owner(sourceId, sourceHost);
+        if (request.action() == ServerAction.RESTART) {
+            // The stop comes first, because a repeated request does nothing once the declaration has committed.
+            if (sourceId != null && !isStopping) {
+                var stop = new ServerStops.Stop(sourceHost, server.name(), List.of(), false);
+                proposeUnlessDryRun(request, new GroupCommand.StopInstances(Map.of(sourceId, stop), context.getLoop().getWallClockMillis()));
+            }
+            declareHandover(request, targetHost, List.of(), source == null ? null : new Handover.Instances(source, source, 0));
+            return null;
+        }
+        if (hosts.listPossibleHosts(moved).getFirst().driverTypes().get(server.driver()) != DriverType.QEMU) {
+            return "only a virtual machine can be migrated; use `custody server restart --to-host`";
+        }
+        if (targetHost.equals(sourceHost)) {
+            return "it is already on node " + targetHost;
+        }
+        ServerCondition condition = mapConditions().get(server.name());
+        if (source == null || isStopping || (condition != null && !condition.mayStillStart())) {
+            return "it is not running; use `custody server restart --to-host`";
+        }
+        var instances = new Handover.Instances(
+source, new Owner(context.generateId(), targetHost), context.getRecoveryTerm());
+        Map<String, Owner> owners = state.getOwners().mapOwnersByName(getLayout().diskNames(), context.getRecoveryTerm());
+        if (!server.listDiskNames().stream().map(owners::get).allMatch(instances.source()::equals)) {
+            return "its running instance does not own all its disks; use `custody server restart --to-host`";
+        }
+        declareHandover(request, targetHost, server.listDiskNames(), instances);
+        return null;
+    }
+
+    private void declareHandover(ChangeServer request, String nodeName, List<String> diskNames, Handover.@Nullable Instances instances) {
+        proposeUnlessDryRun(request, new GroupCommand.DeclareHandover(
+                request.serverName(),
+                new HandoverStatus(request.requestId(), getKind(request), nodeName, Phase.PENDING, ""),
+                diskNames.stream().map(getLayout().diskNames()::indexOf).toList(),
+                instances));
+    }
+
+    private static Kind getKind(ChangeServer request) {
+        return switch (request.action()) {
+            case MIGRATE -> Kind.LIVE;
+            case RESTART -> Kind.RESTART;
+            default -> Kind.EXTERNAL;
+        };
+    }
+
+    private static boolean matchesTarget(ChangeServer request, HandoverStatus status) {
+        return request.nodeName() == null || request.nodeName().equals(status.toNode());
+    }
+
+    private Map<String, ServerCondition> mapConditions() {
+        Map<String, ServerCondition> conditions = new HashMap<>();
+        servers.listServersNotRunning().forEach(condition -> conditions.put(condition.name(), condition));
+        return conditions;
+    }
+
+    private Layout getLayout() {
+        return requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
+    }
+
+    private void proposeUnlessDryRun(ChangeServer request, GroupCommand command) {
+        if (!request.dryRun()) {
+            context.propose(command);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package dev.custody.group.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.group.rpc.Attachment;
+import dev.custody.mirror.Layout;
+import dev.custody.model.HandoverStatus;
+import dev.custody.model.HandoverStatus.Phase;
+import dev.custody.model.ServerSpec;
+import dev.custody.model.Stored;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest {@link Handover} of each server, and the hosts to which managed servers have moved. */
+public final class Handovers {
+    /** Below every fence, so a connection with this index never writes. */
+    private static final long FENCED_INDEX = -1;
+
+    /** By server name. */
+    @Stored("handovers")
+    private final Map<String, Handover> handovers = new TreeMap<>();
+
+    /** By disk number, the target of the latest completed handover. */
+    @Stored("completedTargets")
+    private final Map<Integer, Handover.Target> completedTargets = new TreeMap<>();
+
+    /** By server name. Each replaces the host in the spec. */
+    @Stored("hosts")
+    private final Map<String, String> hosts = new TreeMap<>();
+
+    @Stored("logIndex")
+    private long logIndex;
+
+    @Stored("moveIndex")
+    private long moveIndex;
+
+    /** Returns the index of the last entry that changed a handover. */
+    public long getLogIndex() {
+        return logIndex;
+    }
+
+    /** Returns the index of the last entry that gave a managed server a host. */
+    public long getMoveIndex() {
+        return moveIndex;
+    }
+
+    public List<Handover> listHandovers() {
+        return List.copyOf(handovers.values());
+    }
+
+    public @Nullable Handover findHandover(String serverName) {
+        return handovers.get(serverName);
+    }
+
+    public @Nullable Handover findPendingHandover(int diskNumber) {
+        for (Handover handover : handovers.values()) {
+            if (handover.hasPhase(Phase.PENDING) && handover.diskNumbers().contains(diskNumber)) {
+                return handover;
+            }
+        }
+        return null;
+    }
+
+    /** Returns {@code server} with the host that it has moved to in {@code region}, which is this one. */
+    public ServerSpec applyHost(ServerSpec server, String region) {
+        String host = hosts.get(server.name());
+        return host == null ? server : server.withHost(region, host);
+    }
+
+    /** A handover's target counts as attached at the entry that fenced the source. */
+    public long resolveAttachIndex(Attachment attachment) {
+        Long connectionId = attachment.handoverConnectionId();
+        if (connectionId == null) {
+            return attachment.logIndex();
+        }
+        Handover.Target target = completedTargets.get(attachment.diskNumber());
+        return target != null && target.connectionId() == connectionId ? target.logIndex() : FENCED_INDEX;
+    }
+
+    void apply(long index, GroupCommand.HandoverCommand command, GroupState state) {
+        logIndex = index;
+        switch (command) {
+            case GroupCommand.DeclareHandover(var serverName, var status, var diskNumbers, var instances) -> {
+                var handover = new Handover(index, serverName, status, diskNumbers, instances, Map.of());
+                handovers.put(serverName, handover);
+                if (status.kind() == HandoverStatus.Kind.RESTART) {
+                    completeHandover(handover, state);
+                }
+            }
+            case GroupCommand.AdmitHandoverTarget(int diskNumber, long connectionId, Long instanceNumber) -> {
+                Handover handover = requireNonNull(findPendingHandover(diskNumber));
+                handovers.put(
+                        handover.serverName(),
+                        handover.addTarget(diskNumber, new Handover.Target(connectionId, instanceNumber, index)));
+            }
+            case GroupCommand.CompleteHandover(String serverName) ->
+                completeHandover(requireNonNull(handovers.get(serverName)), state);
+            case GroupCommand.CancelHandover(String serverName, String reason) ->
+                cancelIfPending(index, handovers.get(serverName), reason);
+        }
+    }
+
+    void recordNewOwner(long index, List<Integer> diskNumbers) {
+        diskNumbers.forEach(diskNumber ->
+                cancelIfPending(index, findPendingHandover(diskNumber), "another instance has taken one of the disks"));
+    }
+
+    void recordSpecChange(long index, @Nullable Layout previousLayout, @Nullable Layout layout) {
+        for (Handover handover : listHandovers()) {
+            String name = handover.serverName();
+            ServerSpec previous = previousLayout == null ? null : previousLayout.spec().findServer(name);
+            ServerSpec server = layout == null ? null : layout.spec().findServer(name);
+            if (Objects.equals(previous, server)) {
+                continue;
+            }
+            logIndex = index;
+            cancelIfPending(index, handover, "the server's definition has changed");
+            if (previous == null || server == null || server.driver() == null || !server.hosts().equals(previous.hosts())) {
+                hosts.remove(name);
+            }
+            if (server == null) {
+                handovers.remove(name);
+            }
+        }
+    }
+
+    /** A new epoch fences every connection and instance. */
+    void removeHandovers(long index) {
+        if (!handovers.isEmpty()) {
+            logIndex = index;
+        }
+        handovers.clear();
+        completedTargets.clear();
+        hosts.clear();
+    }
+
+    private void completeHandover(Handover handover, GroupState state) {
+        handover.diskNumbers().forEach(state::fenceWriter);
+        handover.targets().forEach((diskNumber, target) -> {
+            completedTargets.put(diskNumber, new Handover.Target(target.connectionId(), target.instanceNumber(), logIndex));
+            if (target.instanceNumber() != null) {
+                state.getOwners().claimDisk(new GroupCommand.ClaimDisk(diskNumber, target.instanceNumber()));
+            }
+        });
+        Handover.Instances instances = handover.instances();
+        if (instances != null && handover.status().kind() == HandoverStatus.Kind.LIVE) {
+            state.assignDisks(new GroupCommand.AssignDisks(
+                    handover.diskNumbers(), instances.target(), handover.serverName(), instances.recoveryTerm()));
+        }
+        if (handover.status().kind() != HandoverStatus.Kind.EXTERNAL) {
+            hosts.put(handover.serverName(), handover.status().toNode());
+            moveIndex = logIndex;
+        }
+        handovers.put(handover.serverName(), handover.endWithPhase(Phase.COMPLETED, ""));
+    }
+
+    private void cancelIfPending(long index, @Nullable Handover handover, String reason) {
+        if (handover != null && handover.hasPhase(Phase.PENDING)) {
+            logIndex = index;
+            handovers.put(handover.serverName(), handover.endWithPhase(Phase.CANCELLED, reason));
+        }
+    }
+}
