@@ -100,6 +100,9 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
     }
 
     private static @Nullable String checkRepetition(ChangeServer request, HandoverStatus latest) {
+        if (latest.phase() == Phase.CANCELLED) {
+            return "request %s was cancelled: %s".formatted(request.requestId(), latest.reason());
+        }
         return latest.kind() == getKind(request) && matchesTarget(request, latest)
                 ? null
                 : "request %s has already made another change".formatted(request.requestId());
@@ -198,8 +201,18 @@ source, new Owner(context.generateId(), targetHost), context.getRecoveryTerm());
 
     private Map<String, ServerCondition> mapConditions() {
         Map<String, ServerCondition> conditions = new HashMap<>();
+        // A host's last report can predate a logged stop.
+        context.getCommitted().getServerStops().getStops().values().stream()
+                .filter(this::isOnCurrentHost)
+                .forEach(stop -> conditions.put(stop.serverName(), new ServerCondition(stop.serverName(), stop.host(), ServerCondition.State.PENDING, "stopping")));
         servers.listServersNotRunning().forEach(condition -> conditions.put(condition.name(), condition));
         return conditions;
+    }
+
+    private boolean isOnCurrentHost(ServerStops.Stop stop) {
+        Layout layout = context.getCommitted().getChain().getLayout();
+        ServerSpec server = layout == null ? null : layout.spec().findServer(stop.serverName());
+        return server != null && servers.getHost(server, context.getCommitted()).equals(stop.host());
     }
 
     private Layout getLayout() {

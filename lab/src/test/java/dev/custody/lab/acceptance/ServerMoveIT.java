@@ -1,0 +1,103 @@
+package dev.custody.lab.acceptance;
+
+import java.nio.file.attribute.PosixFilePermissions;
+import dev.custody.cli.Main;
+import dev.custody.lab.harness.Operator;
+import dev.custody.lab.local.ClusterOptions;
+import java.util.Map;
+import static dev.custody.lab.local.LocalCluster.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.nbd.NbdClient;
+import dev.custody.lab.harness.TestCluster;
+import dev.custody.model.HandoverStatus.Phase;
+import dev.custody.model.ServerStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The libvirt hook, and the commands that move servers. */
+class ServerMoveIT {
+    private static final byte[] DATA = {1};
+
+    @RegisterExtension
+    final TestCluster cluster = new TestCluster(new ClusterOptions(4, ClusterOptions.DEFAULT.link(), Map.of()));
+
+    @Test
+    void hookHandsOverAndDrainMovesManagedServers() throws Exception {
+        Path file = cluster.writeGroupFile("""
+                groups: [{name: orders, active_region: north, servers: [
+                  {name: db, disks: [{name: data, size: 1MiB}]},
+                  {name: app, driver: order-entry, hosts: {north: north-4}, disks: [{name: app, size: 1MiB}]}]}]
+                """);
+        cluster.runCustody("group", "apply", "-f", file.toString()).assertSuccess();
+
+        checkHook();
+        checkDrain();
+    }
+
+    private void checkHook() throws Exception {
+        try (NbdClient source = connectGateway(0)) {
+            runHook("north-2", "migrate");
+            try (NbdClient failedTarget = connectGateway(1)) {
+                runHook("north-2", "stopped");
+                assertThatIOException().isThrownBy(() -> failedTarget.write(0, DATA));
+            }
+            runHook("north-3", "migrate");
+            try (NbdClient target = connectGateway(2)) {
+                source.write(0, DATA);
+                runHook("north-1", "stopped");
+                assertThat(readServer(0).handover().phase()).isEqualTo(Phase.COMPLETED);
+                assertThatIOException().isThrownBy(() -> source.write(0, DATA));
+                target.write(0, DATA);
+            }
+        }
+    }
+
+    private void checkDrain() throws IOException {
+        cluster.runCustody("node", "drain", "north-4", "--servers", "--dry-run").assertSuccess();
+        assertThat(readServer(1).host()).isEqualTo("north-4");
+
+        cluster.runCustody("node", "drain", "north-4", "--servers", "--yes").assertSuccess();
+
+        assertThat(cluster.runCustodyJson("server", "list", "--host", "north-1").findValuesAsText("name")).containsExactly("app");
+        assertThat(cluster.getLocalCluster().listManagedServers(NORTH))
+                .isNotEmpty()
+                .allMatch(process -> process.workingDirectory().toString().contains("north-1"));
+    }
+
+    private void runHook(String nodeName, String operation) throws Exception {
+        Path launcher = Files.writeString(
+                cluster.getWorkingDirectory().resolve("custody"),
+                "#!/bin/sh%nexec '%s/bin/java' -cp '%s' %s \"$@\"%n".formatted(System.getProperty("java.home"), System.getProperty("java.class.path"), Main.class.getName()));
+        Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
+        Path settings = Files.writeString(
+                cluster.getWorkingDirectory().resolve("hook.conf"),
+                "CUSTODY_COMMAND='%s'%nCUSTODY_CONFIG='%s'%nCUSTODY_REGION=north%nCUSTODY_NODE=%s%n".formatted(
+                        launcher, cluster.getLocalCluster().getLayout().getClientConfigurationFile(), nodeName));
+        cluster.runProgram(
+                        "bash", "-c", "CUSTODY_HOOK_SETTINGS=$0 bash \"$1\" guest \"$2\" - - <<<\"$3\"",
+                        settings.toString(),
+                        Path.of("../packaging/share/libvirt/custody-hook.sh").toAbsolutePath().toString(),
+                        operation,
+                        "<domain><metadata><custody:server xmlns:custody='urn:custody'>orders/db</custody:server></metadata></domain>")
+                .assertSuccess();
+    }
+
+    private NbdClient connectGateway(int nodeIndex) throws IOException {
+        return NbdClient.connect(getRegion().chooseGateway(nodeIndex), "orders/data@1", Duration.ofMinutes(1));
+    }
+
+    private ServerStatus readServer(int serverIndex) {
+        return Operator.awaitCondition("the group answers").until(() -> getRegion().listServers("orders").servers(), servers -> !servers.isEmpty()).get(serverIndex);
+    }
+
+    private ApiClient getRegion() {
+        return cluster.getLocalCluster().createClient().getRegion(NORTH);
+    }
+}
