@@ -21,7 +21,7 @@ final class WorkloadOptions {
     @Option(names = "--seed", paramLabel = "NUMBER", description = "Seeds the clients and the faults. Default: 1.")
     long seed = 1;
 
-    @Option(names = "--groups", paramLabel = "COUNT", description = "Groups to create, of 3 disks each. Default: 8.")
+    @Option(names = "--groups", paramLabel = "COUNT", description = "Groups to create, of 5 disks each. Default: 8.")
     int groupCount = 8;
 
     @Option(
