@@ -29,26 +29,37 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
     private ServerList listServers(ApiCall call) {
         String groupName = call.findQueryParameter("group");
         List<String> groupNames = groupName == null
-                ? region.listPlacements().stream().map(Placement::groupName).sorted().toList()
-                : List.of(finder.findGroup(groupName, GroupCalls.QUERY_TIMEOUT).placement().groupName());
-        Map<String, GroupReply.Servers> replies =
-                new TreeMap<>(calls.callGroups(groupNames, _ -> new GroupRequest.ListServers(), GroupCalls.QUERY_TIMEOUT));
+                ? region.listPlacements().stream()
+                        .map(Placement::groupName)
+                        .sorted()
+                        .toList()
+                : List.of(finder.findGroup(groupName, GroupCalls.QUERY_TIMEOUT)
+                        .placement()
+                        .groupName());
+        Map<String, GroupReply.Servers> replies = new TreeMap<>(
+                calls.callGroups(groupNames, _ -> new GroupRequest.ListServers(), GroupCalls.QUERY_TIMEOUT));
         return new ServerList(
                 region.getName(),
-                replies.values().stream().flatMap(reply -> reply.servers().stream()).toList(),
+                replies.values().stream()
+                        .flatMap(reply -> reply.servers().stream())
+                        .toList(),
                 groupNames.stream().filter(name -> !replies.containsKey(name)).toList());
     }
 
     private ServerChangeView changeServer(ApiCall call) {
         boolean dryRun = call.getFlag(DRY_RUN);
         ServerChangeRequest request = readRequest(call);
-        String groupName = finder.findGroup(call.getPathParameter("name"), GroupCalls.COMMAND_TIMEOUT).placement().groupName();
-        String serverName = ApiException.validateInput(() -> Names.checkName("server", call.getPathParameter("server")));
+        String groupName = finder.findGroup(call.getPathParameter("name"), GroupCalls.COMMAND_TIMEOUT)
+                .placement()
+                .groupName();
+        String serverName =
+                ApiException.validateInput(() -> Names.checkName("server", call.getPathParameter("server")));
         long readLogIndex = readServers(groupName).logIndex();
         call.beginChange(ChangeScope.createForServer(groupName, serverName));
         var change = new GroupRequest.ChangeServer(
                 serverName, request.action(), request.toNode(), request.requestId(), readLogIndex, dryRun);
-        String refusal = calls.callGroup(groupName, change, GroupCalls.COMMAND_TIMEOUT).refusal();
+        String refusal =
+                calls.callGroup(groupName, change, GroupCalls.COMMAND_TIMEOUT).refusal();
         if (refusal != null) {
             throw new ApiException(ApiError.Code.REFUSED, "server %s/%s: %s".formatted(groupName, serverName, refusal));
         }

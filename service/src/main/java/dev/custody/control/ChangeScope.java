@@ -41,7 +41,8 @@ public record ChangeScope(
 
     /** No group has the name {@code GROUP/SERVER}, so only another change of that server supersedes it. */
     public static ChangeScope createForServer(String groupName, String serverName) {
-        return new ChangeScope(Set.of(Kind.OTHER_JOB), Set.of(Kind.OTHER_JOB), List.of(groupName + "/" + serverName), null);
+        return new ChangeScope(
+                Set.of(Kind.OTHER_JOB), Set.of(Kind.OTHER_JOB), List.of(groupName + "/" + serverName), null);
     }
 
     /** For a request that knows no group of the job, because none is stored. */

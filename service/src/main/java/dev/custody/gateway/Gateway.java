@@ -1,6 +1,7 @@
 package dev.custody.gateway;
 
 import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupClient;
@@ -47,7 +48,8 @@ public final class Gateway {
             long activeSinceEpoch,
             long recoveryTerm,
             @Nullable UUID instanceId,
-            @Nullable Long instanceNumber, @Nullable Long handoverConnectionId) {}
+            @Nullable Long instanceNumber,
+            @Nullable Long handoverConnectionId) {}
 
     public Gateway(String nodeName, EventLoop loop, GroupClient client, Catalog catalog, LocalClients clients) {
         this.nodeName = nodeName;
@@ -63,9 +65,13 @@ public final class Gateway {
         long connectionId = gatewayId + ++connectionCount;
         UnguardedWriter unguarded = export.epoch() != null || !export.isWritable()
                 ? null
-                : new UnguardedWriter(
-                        connectionId, "%s (disk %s)".formatted(clientAddress, export.diskName()));
-        attachIfKnown(export, clientAddress, unguarded, export.isWritable() ? new GroupRequest.Connection(nodeName, connectionId) : null, callback);
+                : new UnguardedWriter(connectionId, "%s (disk %s)".formatted(clientAddress, export.diskName()));
+        attachIfKnown(
+                export,
+                clientAddress,
+                unguarded,
+                export.isWritable() ? new GroupRequest.Connection(nodeName, connectionId) : null,
+                callback);
     }
 
     /** Like {@link #attachDisk}, for a handle that gives only its size and flags to the client. It logs nothing. */
@@ -85,10 +91,15 @@ public final class Gateway {
     private void attachIfKnown(
             ExportName export,
             String clientAddress,
-            @Nullable UnguardedWriter unguarded, GroupRequest.@Nullable Connection connection,
+            @Nullable UnguardedWriter unguarded,
+            GroupRequest.@Nullable Connection connection,
             Consumer<AttachResult> callback) {
         long deadlineMillis = loop.getMonotonicMillis() + ATTACH_TIMEOUT.toMillis();
-        awaitPlacement(export, deadlineMillis, () -> sendAttach(export, clientAddress, unguarded, connection, callback), callback);
+        awaitPlacement(
+                export,
+                deadlineMillis,
+                () -> sendAttach(export, clientAddress, unguarded, connection, callback),
+                callback);
     }
 
     /** The catalog can lag for any time, so only a synchronized one shows that a group does not exist. */
@@ -130,7 +141,8 @@ public final class Gateway {
     private void sendAttach(
             ExportName export,
             String clientAddress,
-            @Nullable UnguardedWriter unguarded, GroupRequest.@Nullable Connection connection,
+            @Nullable UnguardedWriter unguarded,
+            GroupRequest.@Nullable Connection connection,
             Consumer<AttachResult> callback) {
         var group = new GroupCaller(loop, client, export.getGroupId());
         // The client is listed from now on, because the primary may have granted an attach whose reply is in transit.
@@ -165,7 +177,8 @@ public final class Gateway {
                         export.backupId(),
                         export.instanceId(),
                         export.instanceNumber(),
-unguarded, connection),
+                        unguarded,
+                        connection),
                 ATTACH_TIMEOUT,
                 reply -> finishAttach(export, unregisterClient, group, reply, deliverResult),
                 () -> deliverResult.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
@@ -193,17 +206,23 @@ unguarded, connection),
                 attachment.activeSinceEpoch(),
                 attachment.recoveryTerm(),
                 export.instanceId(),
-                export.instanceNumber(), attachment.handoverConnectionId());
+                export.instanceNumber(),
+                attachment.handoverConnectionId());
         DiskWriter existing = writers.get(key);
         if (existing != null && existing.isSuperseded(reply.writerSessionId(), attachment.logIndex())) {
             existing.handleFence();
         }
-        // Each server instance and each handover's target has its own session, so it needs the same ordering as another gateway.
+        // Each server instance and each handover's target has its own session, so it needs the same ordering as another
+        // gateway.
         long writerGatewayId = gatewayId
                 ^ (export.instanceId() == null ? 0 : export.instanceId().getLeastSignificantBits())
                 ^ (export.instanceNumber() == null ? 0 : ~export.instanceNumber());
         DiskWriter writer = writers.computeIfAbsent(
-                key, _ -> new DiskWriter(group, requireNonNullElse(attachment.handoverConnectionId(), writerGatewayId), finished -> writers.remove(key, finished)));
+                key,
+                _ -> new DiskWriter(
+                        group,
+                        requireNonNullElse(attachment.handoverConnectionId(), writerGatewayId),
+                        finished -> writers.remove(key, finished)));
         var handle = new DiskHandle(group, attachment, writer, ++attachCount, unregisterClient);
         writer.addHandle(handle, reply.writerSessionId());
         callback.accept(new AttachResult.Attached(handle));

@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import dev.custody.group.command.ServerChanges;
 import dev.custody.group.backup.CloneBlocks;
 import dev.custody.group.backup.CloneCompletion;
 import dev.custody.group.backup.CloneRequests;
@@ -16,6 +15,7 @@ import dev.custody.group.command.FailoverTarget;
 import dev.custody.group.command.GroupChanges;
 import dev.custody.group.command.ReplicaRebuild;
 import dev.custody.group.command.ResyncRequests;
+import dev.custody.group.command.ServerChanges;
 import dev.custody.group.command.ServerStartWaiter;
 import dev.custody.group.command.SpecChanges;
 import dev.custody.group.command.UnmanagedClientCheck;
@@ -342,7 +342,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.DigestRange _ ->
                 throw new IllegalArgumentException("request=%s is served by SnapshotDigests".formatted(request));
             case GroupRequest.RebuildReplicas rebuild -> ReplicaRebuild.rebuildReplicas(context, rebuild, respond);
-            case GroupRequest.ListServers _ -> log.runUnderLease(() -> respond.accept(new ServerChanges(context, servers).listServers()));
+            case GroupRequest.ListServers _ ->
+                log.runUnderLease(() -> respond.accept(new ServerChanges(context, servers).listServers()));
             case GroupRequest.ChangeServer change -> new ServerChanges(context, servers).changeServer(change, respond);
             case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
             case GroupRequest.Release release -> commands.release(release, respond);

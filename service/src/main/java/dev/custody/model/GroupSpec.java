@@ -117,7 +117,10 @@ public record GroupSpec(
     }
 
     public @Nullable ServerSpec findServer(String serverName) {
-        return servers.stream().filter(server -> server.name().equals(serverName)).findFirst().orElse(null);
+        return servers.stream()
+                .filter(server -> server.name().equals(serverName))
+                .findFirst()
+                .orElse(null);
     }
 
     public List<DiskSpec> listDisks() {

@@ -14,18 +14,30 @@ public record HandoverStatus(
     /** How the server moves. */
     public enum Kind {
         /** Its own hypervisor migrates it. */
-        @Wire(1) @Stored("EXTERNAL") EXTERNAL,
+        @Wire(1)
+        @Stored("EXTERNAL")
+        EXTERNAL,
         /** The drivers of its two hosts migrate it. */
-        @Wire(2) @Stored("LIVE") LIVE,
+        @Wire(2)
+        @Stored("LIVE")
+        LIVE,
         /** It stops, and starts on the target node. */
-        @Wire(3) @Stored("RESTART") RESTART
+        @Wire(3)
+        @Stored("RESTART")
+        RESTART
     }
 
     /** The source may write unless the phase is {@code COMPLETED}, and the target only then. */
     public enum Phase {
-        @Wire(1) @Stored("PENDING") PENDING,
-        @Wire(2) @Stored("COMPLETED") COMPLETED,
-        @Wire(3) @Stored("CANCELLED") CANCELLED
+        @Wire(1)
+        @Stored("PENDING")
+        PENDING,
+        @Wire(2)
+        @Stored("COMPLETED")
+        COMPLETED,
+        @Wire(3)
+        @Stored("CANCELLED")
+        CANCELLED
     }
 
     public HandoverStatus withPhase(Phase newPhase, String newReason) {

@@ -238,7 +238,12 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 shard.getClient(),
                 shard.getAttachmentLister(),
                 shard.getReplicaManager(),
-                new Gateway(regionNetwork.getLocalNode().name(), loop, instruments.meterDiskRequests(shard.getClient()), catalog, shard.getLocalClients()));
+                new Gateway(
+                        regionNetwork.getLocalNode().name(),
+                        loop,
+                        instruments.meterDiskRequests(shard.getClient()),
+                        catalog,
+                        shard.getLocalClients()));
     }
 
     private Map<String, ProcessDefinition> createProcessDefinitions() {

@@ -1,18 +1,18 @@
 package dev.custody.servers;
 
-import java.util.Map;
-import dev.custody.servers.ServerMessage.MigrationOrder;
 import dev.custody.group.primary.ServerSupervisor.OwnerLog;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.model.ServerCondition;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerMessage.Assignment;
+import dev.custody.servers.ServerMessage.MigrationOrder;
 import dev.custody.servers.ServerMessage.ServerDirective;
 import dev.custody.servers.ServerMessage.ServerReport;
 import dev.custody.servers.ServerMessage.StopOrder;
 import dev.custody.transport.Network;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -78,7 +78,9 @@ final class HostSession {
 
     /** Sends the same stage again if the owners or the migrations have changed. The last report stays valid. */
     void updateOwners(OwnerTable table, Map<String, MigrationOrder> migrations) {
- if (table.logIndex() == directive.ownersLogIndex() && migrations.equals(directive.migrations())) { return; }
+        if (table.logIndex() == directive.ownersLogIndex() && migrations.equals(directive.migrations())) {
+            return;
+        }
         List<Assignment> assignments = directive.assignments().stream()
                 .map(assignment -> Assignment.create(assignment.server(), host, assignment.action(), table))
                 .toList();
@@ -113,7 +115,8 @@ final class HostSession {
             long ownersLogIndex,
             List<Assignment> assignments,
             List<StopOrder> stopOrders,
-            @Nullable DirectiveVersion abandonedVersion, Map<String, MigrationOrder> migrations) {
+            @Nullable DirectiveVersion abandonedVersion,
+            Map<String, MigrationOrder> migrations) {
         return new ServerDirective(
                 directive.groupId(),
                 directive.groupName(),
@@ -123,7 +126,8 @@ final class HostSession {
                 assignments,
                 directive.unlistedAction(),
                 stopOrders,
-abandonedVersion, migrations);
+                abandonedVersion,
+                migrations);
     }
 
     void sendDirectiveIfDue() {
@@ -151,7 +155,8 @@ abandonedVersion, migrations);
                                 directive.ownersLogIndex(),
                                 directive.assignments(),
                                 directive.stopOrders(),
-higherVersion, directive.migrations())
+                                higherVersion,
+                                directive.migrations())
                         : directive);
     }
 

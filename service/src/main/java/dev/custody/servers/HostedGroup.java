@@ -1,7 +1,5 @@
 package dev.custody.servers;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.HostedServer.Target;
@@ -12,9 +10,11 @@ import dev.custody.servers.ServerMessage.ServerReport;
 import dev.custody.servers.ServerMessage.StopOrder;
 import dev.custody.transport.Network;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,7 @@ final class HostedGroup {
         directive.migrations().forEach((serverName, migration) -> {
             if (migration.incomingServer() != null) {
                 getServer(directive.groupName(), serverName);
-incomingNames.add(serverName);
+                incomingNames.add(serverName);
             }
         });
         Map<UUID, StopOrder> stopOrders = new HashMap<>();
@@ -97,7 +97,10 @@ incomingNames.add(serverName);
                 server.setTarget(new Target.Run(assignment.server(), directive.epoch(), version));
             } else {
                 Action action = assignment == null ? directive.unlistedAction() : assignment.action();
-                server.setTarget(action == Action.STOP && !incomingNames.contains(name) ? new Target.Stop() : new Target.Observe());
+                server.setTarget(
+                        action == Action.STOP && !incomingNames.contains(name)
+                                ? new Target.Stop()
+                                : new Target.Observe());
             }
         });
         lastReport = null;
@@ -154,7 +157,11 @@ incomingNames.add(serverName);
                         .map(server -> server.findCondition(host))
                         .filter(Objects::nonNull)
                         .toList(),
-overdueInstanceIds, servers.values().stream().map(HostedServer::findMigrationReport).filter(Objects::nonNull).toList());
+                overdueInstanceIds,
+                servers.values().stream()
+                        .map(HostedServer::findMigrationReport)
+                        .filter(Objects::nonNull)
+                        .toList());
     }
 
     private HostedServer getServer(String groupName, String serverName) {

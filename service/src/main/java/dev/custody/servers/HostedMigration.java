@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param endpoint where the target listens; on the source, null until it has begun to send
  */
-record HostedMigration(long logIndex, Step step, @Nullable MigrationEndpoint endpoint, @Nullable String error) {
+record HostedMigration(
+        long logIndex,
+        Step step,
+        @Nullable MigrationEndpoint endpoint,
+        @Nullable String error) {
     /** {@code RESUMED} and {@code EXITED} are final. */
     enum Step {
         TRANSFERRING,
@@ -38,11 +42,13 @@ record HostedMigration(long logIndex, Step step, @Nullable MigrationEndpoint end
 
     /** {@code order} is the server's in a directive with {@code ownersLogIndex}. An older directive says nothing of this migration. */
     boolean hasEnded(@Nullable MigrationOrder order, long ownersLogIndex) {
-        return ownersLogIndex > logIndex && (order == null || order.logIndex() != logIndex || order.phase() != Phase.PENDING);
+        return ownersLogIndex > logIndex
+                && (order == null || order.logIndex() != logIndex || order.phase() != Phase.PENDING);
     }
 
     /** Blocks, like the driver. */
-    HostedMigration advanceTransfer(ServerDriver driver, ServerInstance instance, MigrationOrder order) throws IOException {
+    HostedMigration advanceTransfer(ServerDriver driver, ServerInstance instance, MigrationOrder order)
+            throws IOException {
         if (endpoint != null) {
             return driver.isMemoryTransferred(instance) ? withStep(Step.TRANSFERRED) : this;
         }

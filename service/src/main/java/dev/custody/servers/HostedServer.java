@@ -1,20 +1,20 @@
 package dev.custody.servers;
 
-import dev.custody.model.HandoverStatus.Phase;
-import dev.custody.servers.ServerMessage.ServerDirective;
-import dev.custody.servers.ServerMessage.MigrationReport;
-import dev.custody.servers.ServerMessage.MigrationOrder;
 import static dev.custody.model.ServerCondition.State.CRASHED;
 import static dev.custody.model.ServerCondition.State.FAILED;
 import static dev.custody.model.ServerCondition.State.PAUSED;
 import static dev.custody.model.ServerCondition.State.PENDING;
 import static dev.custody.model.ServerCondition.State.STOPPED;
 
+import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerDriver.State;
 import dev.custody.servers.ServerMessage.Assignment;
+import dev.custody.servers.ServerMessage.MigrationOrder;
+import dev.custody.servers.ServerMessage.MigrationReport;
+import dev.custody.servers.ServerMessage.ServerDirective;
 import dev.custody.servers.ServerMessage.StartRequest;
 import dev.custody.servers.ServerMessage.StopOrder;
 import java.io.IOException;
@@ -307,7 +307,9 @@ final class HostedServer {
             }
         } else if (current == null) {
             migration = progress.withError(lastError);
-        } else if (progress.endpoint() == null && order != null && order.incomingServer() != null
+        } else if (progress.endpoint() == null
+                && order != null
+                && order.incomingServer() != null
                 && progress.step() == HostedMigration.Step.TRANSFERRING
                 && loop.getMonotonicMillis() - startMillis >= FIRST_INSPECTION_TIMEOUT_MILLIS) {
             migration = progress.withError("the new machine's monitor does not answer");

@@ -1,6 +1,5 @@
 package dev.custody.servers;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.ServerSupervisor.Goal;
@@ -14,6 +13,7 @@ import dev.custody.servers.ServerMessage.MigrationOrder;
 import dev.custody.servers.ServerMessage.MigrationReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +30,21 @@ record MigrationCoordinator(Plan plan, OwnerLog ownerLog, Map<String, HostSessio
             Handover.Instances instances = requireNonNull(migration.instances());
             boolean isPending = migration.hasPhase(Phase.PENDING);
             boolean isTarget = host.equals(instances.target().host());
-            MigrationReport targetReport = isPending && host.equals(instances.source().host())
-                    ? findReport(instances.target().host(), migration)
-                    : null;
-            orders.put(migration.serverName(), new MigrationOrder(
-                    migration.logIndex(),
-                    migration.status().phase(),
-                    instances.source().instanceId(),
-                    instances.target().instanceId(),
-                    isPending && isTarget && plan.goal() != Goal.STOPPED ? findServer(migration.serverName()) : null,
-                    targetReport == null ? null : targetReport.endpoint()));
+            MigrationReport targetReport =
+                    isPending && host.equals(instances.source().host())
+                            ? findReport(instances.target().host(), migration)
+                            : null;
+            orders.put(
+                    migration.serverName(),
+                    new MigrationOrder(
+                            migration.logIndex(),
+                            migration.status().phase(),
+                            instances.source().instanceId(),
+                            instances.target().instanceId(),
+                            isPending && isTarget && plan.goal() != Goal.STOPPED
+                                    ? findServer(migration.serverName())
+                                    : null,
+                            targetReport == null ? null : targetReport.endpoint()));
         }
         return orders;
     }
@@ -89,10 +94,16 @@ record MigrationCoordinator(Plan plan, OwnerLog ownerLog, Map<String, HostSessio
         ServerMessage.ServerReport report = session == null ? null : session.getReport();
         return report == null
                 ? null
-                : report.migrations().stream().filter(entry -> entry.logIndex() == migration.logIndex()).findFirst().orElse(null);
+                : report.migrations().stream()
+                        .filter(entry -> entry.logIndex() == migration.logIndex())
+                        .findFirst()
+                        .orElse(null);
     }
 
     private @Nullable ServerSpec findServer(String serverName) {
-        return plan.servers().stream().filter(server -> server.name().equals(serverName)).findFirst().orElse(null);
+        return plan.servers().stream()
+                .filter(server -> server.name().equals(serverName))
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -122,7 +122,9 @@ final class PlanExecution {
         if (ownerLog.hasServerMoved()) {
             return;
         }
-        ownerLog.getOwnerTable().migrations().forEach(migration -> MigrationCoordinator.listHosts(migration).forEach(this::getSession));
+        ownerLog.getOwnerTable()
+                .migrations()
+                .forEach(migration -> MigrationCoordinator.listHosts(migration).forEach(this::getSession));
         long nowMillis = loop.getMonotonicMillis();
         if (lastWaitMillis != null) {
             long waitedMillis = nowMillis - lastWaitMillis;
@@ -149,7 +151,8 @@ final class PlanExecution {
         diskAssigner.removeEndedInstances(plan.goal() == Goal.RUNNING);
         migrations.endMigrations();
         ownerTable = ownerLog.getOwnerTable();
-        sessions.forEach((host, session) -> session.updateOwners(ownerTable, migrations.createOrders(host, ownerTable)));
+        sessions.forEach(
+                (host, session) -> session.updateOwners(ownerTable, migrations.createOrders(host, ownerTable)));
         sessions.values().forEach(HostSession::sendDirectiveIfDue);
         if (!stopCallbacks.isEmpty() && (plan.goal() != Goal.STOPPED || isStageFinished())) {
             runStopCallbacks();
@@ -239,7 +242,8 @@ final class PlanExecution {
                 assignments,
                 action == Action.OBSERVE ? Action.OBSERVE : Action.STOP,
                 StopOrder.listOrders(host, ownerTable),
-                null, migrations.createOrders(host, ownerTable));
+                null,
+                migrations.createOrders(host, ownerTable));
     }
 
     /** A server that still runs on its former host stops there in the stage of its boot order. */

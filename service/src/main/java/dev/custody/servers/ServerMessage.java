@@ -1,8 +1,8 @@
 package dev.custody.servers;
 
-import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners.Owner;
+import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Wire;
@@ -67,7 +67,8 @@ public sealed interface ServerMessage extends Message {
     }
 
     /** Where a migration's target receives the memory, and the pre-shared TLS key of that connection, in hexadecimal. */
-    record MigrationEndpoint(@Wire(1) String address, @Wire(2) String key) {
+    record MigrationEndpoint(
+            @Wire(1) String address, @Wire(2) String key) {
         @Override
         public String toString() {
             return address;
@@ -126,7 +127,8 @@ public sealed interface ServerMessage extends Message {
             @Wire(5) List<Assignment> assignments,
             @Wire(6) Action unlistedAction,
             @Wire(8) List<StopOrder> stopOrders,
-            @Wire(9) @Nullable DirectiveVersion abandonedVersion, @Wire(10) Map<String, MigrationOrder> migrations)
+            @Wire(9) @Nullable DirectiveVersion abandonedVersion,
+            @Wire(10) Map<String, MigrationOrder> migrations)
             implements ServerMessage {}
 
     /**
@@ -147,6 +149,7 @@ public sealed interface ServerMessage extends Message {
             @Wire(6) boolean stopping,
             @Wire(7) List<StartRequest> startRequests,
             @Wire(8) List<ServerCondition> conditions,
-            @Wire(9) Map<String, UUID> overdueInstanceIds, @Wire(10) List<MigrationReport> migrations)
+            @Wire(9) Map<String, UUID> overdueInstanceIds,
+            @Wire(10) List<MigrationReport> migrations)
             implements ServerMessage {}
 }

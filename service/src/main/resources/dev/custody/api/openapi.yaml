@@ -377,7 +377,7 @@ paths:
       operationId: listServers
       summary: List the servers of the region's active groups
       parameters:
-        - {name: group, in: query, schema: {$ref: '#/components/schemas/Name'}}
+        - $ref: '#/components/parameters/AttachedGroup'
       responses:
         '200':
           description: OK
@@ -390,7 +390,7 @@ paths:
       description: It returns once the request is durable. `GET /v1/servers` shows the outcome.
       parameters:
         - $ref: '#/components/parameters/GroupName'
-        - {name: server, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
+        - $ref: '#/components/parameters/ServerName'
         - $ref: '#/components/parameters/DryRun'
       requestBody:
         required: true
@@ -585,6 +585,7 @@ components:
     token: {type: http, scheme: bearer, description: A viewer's or an operator's token from the node's tokens_file}
 
   parameters:
+    ServerName: {name: server, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     GroupName: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     NodeName: {name: node, in: path, required: true, schema: {$ref: '#/components/schemas/Name'}}
     RequestId: {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/RequestId'}}

@@ -177,7 +177,8 @@ public final class InMemoryGroup {
             unguardedWriterIds.add(attach.unguardedWriter().connectionId());
         }
         var server = attach.epoch() == null ? null : new Attachment.ServerIdentity(null, null);
-        var attachment = new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0, null);
+        var attachment =
+                new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0, null);
         return new GroupReply.Attached(null, "", attachment, sessionId);
     }
 

@@ -66,7 +66,8 @@ final class TestServer implements GroupClient, AutoCloseable {
     TestServer(Duration clientTimeout, ChannelSecurity security, List<String> groupNames) {
         int groupShardIndex = ExportName.parseName(InMemoryGroup.EXPORT_NAME).getShardIndex();
         List<Gateway> gateways = IntStream.range(0, Shards.COUNT)
-                .mapToObj(index -> new Gateway("north-1", 
+                .mapToObj(index -> new Gateway(
+                        "north-1",
                         loops.getLoop(index),
                         this,
                         InMemoryGroup.createCatalog(index == groupShardIndex ? groupNames : List.of()),

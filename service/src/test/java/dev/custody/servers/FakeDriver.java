@@ -1,7 +1,7 @@
 package dev.custody.servers;
 
-import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.model.ServerSpec;
+import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.simulation.Scheduler;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.custody.servers;
 
-import dev.custody.group.state.Handover;
 import dev.custody.group.primary.ServerSupervisor.OwnerLog;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners.Owner;
+import dev.custody.group.state.Handover;
 import dev.custody.group.state.ServerStops.Stop;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +47,8 @@ final class InMemoryOwnerLog implements OwnerLog {
                     table.owners(),
                     table.instanceIds(),
                     stops,
-                    Stream.concat(table.killedServers().stream(), killedServers).toList(), List.of());
+                    Stream.concat(table.killedServers().stream(), killedServers).toList(),
+                    List.of());
         }
         return table.stops().keySet().containsAll(newStops.keySet());
     }
@@ -59,7 +60,8 @@ final class InMemoryOwnerLog implements OwnerLog {
         Map<String, Map<String, UUID>> instanceIds = copyInstanceIds();
         instanceIds.values().forEach(idsByServer -> idsByServer.values().removeAll(removedIds));
         instanceIds.values().removeIf(Map::isEmpty);
-        table = new OwnerTable(table.logIndex() + 1, table.owners(), instanceIds, stops, table.killedServers(), List.of());
+        table = new OwnerTable(
+                table.logIndex() + 1, table.owners(), instanceIds, stops, table.killedServers(), List.of());
     }
 
     @Override

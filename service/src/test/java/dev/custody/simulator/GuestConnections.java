@@ -26,7 +26,8 @@ final class GuestConnections {
         process = node.getProcess();
         for (String diskName : DISK_NAMES) {
             ExportName export = ExportName.parseName(PairFixture.GROUP_NAME + "/" + diskName + suffix);
-            Optional<AttachResult> result = awaitCallback(callback -> process.gateway().attachDisk(export, "local", callback));
+            Optional<AttachResult> result =
+                    awaitCallback(callback -> process.gateway().attachDisk(export, "local", callback));
             if (result.orElse(null) instanceof AttachResult.Attached attached) {
                 handles.add(attached.handle());
             }
@@ -40,7 +41,8 @@ final class GuestConnections {
     /** Returns whether the write was acknowledged. */
     boolean tryWrite(int diskIndex) {
         return isConnected()
-                && this.<Boolean>awaitCallback(callback -> handles.get(diskIndex).writeData(0, new byte[] {1}, error -> callback.accept(error == null)))
+                && this.<Boolean>awaitCallback(callback -> handles.get(diskIndex)
+                                .writeData(0, new byte[] {1}, error -> callback.accept(error == null)))
                         .orElse(false);
     }
 
@@ -56,7 +58,8 @@ final class GuestConnections {
     private <T> Optional<T> awaitCallback(Consumer<Consumer<T>> operation) {
         var result = new CompletableFuture<T>();
         process.loop().execute(() -> operation.accept(result::complete));
-        site.scheduler().runUntil("the gateway answers", () -> result.isDone() || !isProcessAlive(), Duration.ofMinutes(5));
+        site.scheduler()
+                .runUntil("the gateway answers", () -> result.isDone() || !isProcessAlive(), Duration.ofMinutes(5));
         return Optional.ofNullable(result.getNow(null));
     }
 }

@@ -45,9 +45,13 @@ final class HandoverSimulation implements SeededRun {
 
     @Override
     public void run() {
-        List<DiskSpec> disks = GuestConnections.DISK_NAMES.stream().map(name -> new DiskSpec(name, 4096)).toList();
+        List<DiskSpec> disks = GuestConnections.DISK_NAMES.stream()
+                .map(name -> new DiskSpec(name, 4096))
+                .toList();
         var server = new ServerSpec("db", 1, null, Map.of(), Map.of(), disks);
-        deployment.applySpec(site, Deployment.replaceServers(Deployment.createSpec(GROUP_NAME, 60_000, true), List.of(server), null));
+        deployment.applySpec(
+                site,
+                Deployment.replaceServers(Deployment.createSpec(GROUP_NAME, 60_000, true), List.of(server), null));
         site.awaitFullReplication();
         reconnectGuest();
 
@@ -55,7 +59,9 @@ final class HandoverSimulation implements SeededRun {
         for (int remainingCount = 15; remainingCount > 0; remainingCount--) {
             runHandover();
             // These writes come first, because the guest's next write would fence them too.
-            fencedConnections.forEach(fenced -> assertThat(fenced.countWritableDisks()).as("disks that a fenced guest wrote").isZero());
+            fencedConnections.forEach(fenced -> assertThat(fenced.countWritableDisks())
+                    .as("disks that a fenced guest wrote")
+                    .isZero());
             checkGuestWrites();
         }
         deployment.stopFaults();
@@ -65,26 +71,36 @@ final class HandoverSimulation implements SeededRun {
         SimulatedNode node = site.region().chooseNode();
         Ending ending = Ending.values()[random.nextInt(Ending.values().length)];
         deployment.record("hand over to %s, with ending=%s".formatted(node.getName(), ending));
-        assertThat(migrations.changeServer(ServerAction.DECLARE_HANDOVER, node.getName())).isNull();
+        assertThat(migrations.changeServer(ServerAction.DECLARE_HANDOVER, node.getName()))
+                .isNull();
         var target = new GuestConnections(site, node, "@1");
         deployment.runUpTo(2_000);
-        assertThat(guest.countWritableDisks() == 2 || !guest.isConnected()).as("the source writes").isTrue();
+        assertThat(guest.countWritableDisks() == 2 || !guest.isConnected())
+                .as("the source writes")
+                .isTrue();
         deployment.runUpTo(2_000);
         if (!target.isConnected() || ending == Ending.CANCELLATION) {
-            assertThat(migrations.changeServer(ServerAction.CANCEL_HANDOVER, null)).isNull();
+            assertThat(migrations.changeServer(ServerAction.CANCEL_HANDOVER, null))
+                    .isNull();
             fencedConnections.add(target);
             return;
         }
         if (ending == Ending.RECONNECTION) {
             reconnectGuest();
             fencedConnections.add(target);
-            assertThat(target.countWritableDisks()).as("disks that a replaced target wrote").isZero();
-            assertThat(migrations.changeServer(ServerAction.COMPLETE_HANDOVER, null)).contains("cancelled");
+            assertThat(target.countWritableDisks())
+                    .as("disks that a replaced target wrote")
+                    .isZero();
+            assertThat(migrations.changeServer(ServerAction.COMPLETE_HANDOVER, null))
+                    .contains("cancelled");
             return;
         }
         if (ending == Ending.COMPLETION || !target.tryWrite(random.nextInt(2))) {
-            assertThat(ending == Ending.COMPLETION || !target.isConnected()).as("the target's first write succeeds").isTrue();
-            assertThat(migrations.changeServer(ServerAction.COMPLETE_HANDOVER, null)).isNull();
+            assertThat(ending == Ending.COMPLETION || !target.isConnected())
+                    .as("the target's first write succeeds")
+                    .isTrue();
+            assertThat(migrations.changeServer(ServerAction.COMPLETE_HANDOVER, null))
+                    .isNull();
         }
         assertThat(migrations.changeServer(ServerAction.CANCEL_HANDOVER, null)).contains("already fenced");
         fencedConnections.add(guest);
@@ -93,7 +109,9 @@ final class HandoverSimulation implements SeededRun {
 
     private void checkGuestWrites() {
         if (guest.countWritableDisks() < 2) {
-            assertThat(guest.isConnected()).as("the gateway of the failed write is alive").isFalse();
+            assertThat(guest.isConnected())
+                    .as("the gateway of the failed write is alive")
+                    .isFalse();
             reconnectGuest();
         }
     }

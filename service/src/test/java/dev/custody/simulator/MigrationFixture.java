@@ -25,7 +25,12 @@ final class MigrationFixture {
     GroupRequest.ChangeServer createRequest(ServerAction action, String nodeName) {
         GroupReply.Servers servers = readServers();
         return new GroupRequest.ChangeServer(
-                servers.servers().getFirst().name(), action, nodeName, "move-" + ++requestCount, servers.logIndex(), false);
+                servers.servers().getFirst().name(),
+                action,
+                nodeName,
+                "move-" + ++requestCount,
+                servers.logIndex(),
+                false);
     }
 
     /** Returns the refusal, or null. */
@@ -39,13 +44,17 @@ final class MigrationFixture {
 
     /** Waits until no migration is pending, and the server runs. */
     ServerStatus awaitRunningServer() {
-        long deadlineMillis = site.scheduler().getTimeMillis() + Duration.ofMinutes(5).toMillis();
+        long deadlineMillis =
+                site.scheduler().getTimeMillis() + Duration.ofMinutes(5).toMillis();
         while (true) {
             ServerStatus server = readServer();
-            if (server.condition() == null && (server.handover() == null || server.handover().phase() != Phase.PENDING)) {
+            if (server.condition() == null
+                    && (server.handover() == null || server.handover().phase() != Phase.PENDING)) {
                 return server;
             }
-            assertThat(site.scheduler().getTimeMillis()).as("time with server=%s", server).isLessThan(deadlineMillis);
+            assertThat(site.scheduler().getTimeMillis())
+                    .as("time with server=%s", server)
+                    .isLessThan(deadlineMillis);
             site.scheduler().runFor(Duration.ofMillis(100));
         }
     }

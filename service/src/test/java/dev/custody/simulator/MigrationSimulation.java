@@ -44,9 +44,13 @@ final class MigrationSimulation implements SeededRun {
     public void run() {
         site.region().listNodes().forEach(SimulatedNode::crash);
         site.region().listNodes().forEach(SimulatedNode::start);
-        List<DiskSpec> disks = DISK_NAMES.stream().map(name -> new DiskSpec(name, RecordAppender.DISK_BYTES)).toList();
+        List<DiskSpec> disks = DISK_NAMES.stream()
+                .map(name -> new DiskSpec(name, RecordAppender.DISK_BYTES))
+                .toList();
         var server = new ServerSpec("db", 1, SimulatedHost.MACHINE_DRIVER_NAME, Map.of(), Map.of(), disks);
-        deployment.applySpec(site, Deployment.replaceServers(Deployment.createSpec(GROUP_NAME, 60_000, true), List.of(server), null));
+        deployment.applySpec(
+                site,
+                Deployment.replaceServers(Deployment.createSpec(GROUP_NAME, 60_000, true), List.of(server), null));
         site.awaitFullReplication();
         migrations.awaitRunningServer();
 
@@ -64,7 +68,9 @@ final class MigrationSimulation implements SeededRun {
         checks.checkLiveInstancesWrite();
         DISK_NAMES.forEach(checks::checkRecords);
         if (!stopsMachines) {
-            assertThat(hosts.values().stream().mapToInt(host -> host.bootCount).sum()).as("boots").isOne();
+            assertThat(hosts.values().stream().mapToInt(host -> host.bootCount).sum())
+                    .as("boots")
+                    .isOne();
         }
     }
 
@@ -89,12 +95,17 @@ final class MigrationSimulation implements SeededRun {
 
     private void checkLastMigration() {
         String sourceHost = migrations.awaitRunningServer().host();
-        String targetHost = hosts.keySet().stream().filter(name -> !name.equals(sourceHost)).findFirst().orElseThrow();
+        String targetHost = hosts.keySet().stream()
+                .filter(name -> !name.equals(sourceHost))
+                .findFirst()
+                .orElseThrow();
 
         assertThat(migrations.changeServer(ServerAction.MIGRATE, targetHost)).isNull();
 
         assertThat(migrations.awaitRunningServer().handover().phase()).isEqualTo(Phase.COMPLETED);
         deployment.scheduler.runFor(Duration.ofSeconds(2));
-        hosts.forEach((name, host) -> assertThat(host.listAdoptedInstances()).as("instances on %s", name).hasSize(name.equals(targetHost) ? 1 : 0));
+        hosts.forEach((name, host) -> assertThat(host.listAdoptedInstances())
+                .as("instances on %s", name)
+                .hasSize(name.equals(targetHost) ? 1 : 0));
     }
 }

@@ -33,10 +33,11 @@ record RecordChecks(Site site, Map<String, SimulatedHost> hosts) {
     void checkLiveInstancesWrite() {
         for (RecordAppender appender : listAppenders(SimulatedHost::listLiveAppenders)) {
             int recordCount = appender.getAcknowledgedRecords().size();
-            site.scheduler().runUntil(
-                    "a record is appended to disk " + appender.getDiskName(),
-                    () -> appender.getAcknowledgedRecords().size() > recordCount,
-                    Site.RECOVERY_TIMEOUT);
+            site.scheduler()
+                    .runUntil(
+                            "a record is appended to disk " + appender.getDiskName(),
+                            () -> appender.getAcknowledgedRecords().size() > recordCount,
+                            Site.RECOVERY_TIMEOUT);
         }
     }
 

@@ -101,7 +101,8 @@ final class ServerHandoverTest {
         assertThat(hosts.get(targetName).bootCount).isZero();
 
         defineMachine(2, nodes.get(2).getName());
-        assertThat(migrations.awaitRunningServer().host()).isEqualTo(nodes.get(2).getName());
+        assertThat(migrations.awaitRunningServer().host())
+                .isEqualTo(nodes.get(2).getName());
     }
 
     @Test
@@ -124,7 +125,8 @@ final class ServerHandoverTest {
         migrations.changeServer(MIGRATE, targetName);
         pair.scheduler.runFor(Duration.ofMillis(delayMillis));
 
-        String message = BackupFixture.completeJob(north, JobAction.FAILOVER, JobTarget.NONE).message();
+        String message = BackupFixture.completeJob(north, JobAction.FAILOVER, JobTarget.NONE)
+                .message();
 
         assertThat(message).doesNotContain("killed", "not stopped");
         assertThat(hosts.values()).allMatch(host -> host.listAdoptedInstances().isEmpty());
@@ -140,8 +142,15 @@ final class ServerHandoverTest {
 
     private void defineMachine(int bootOrder, String hostName) {
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
-        var server = new ServerSpec("db", bootOrder, SimulatedHost.MACHINE_DRIVER_NAME, Map.of(), Map.of("north", hostName), spec.listDisks());
-        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+        var server = new ServerSpec(
+                "db",
+                bootOrder,
+                SimulatedHost.MACHINE_DRIVER_NAME,
+                Map.of(),
+                Map.of("north", hostName),
+                spec.listDisks());
+        north.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
     }
 
     private GuestConnections connectGuest(int nodeIndex, String suffix) {

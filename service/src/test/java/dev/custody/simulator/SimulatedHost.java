@@ -1,17 +1,17 @@
 package dev.custody.simulator;
 
-import java.util.HashMap;
-import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.gateway.ExportName;
 import dev.custody.model.Names;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Shards;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
+import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.servers.ShardSupervisor;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +50,10 @@ final class SimulatedHost implements ServerDriver {
     static Map<String, SimulatedHost> installHosts(Site site, String groupName) {
         Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
         Map<String, SimulatedTransfer> transfersByAddress = new HashMap<>();
-        site.region().listNodes().forEach(node -> hosts.put(node.getName(), new SimulatedHost(site.scheduler(), node, transfersByAddress)));
+        site.region()
+                .listNodes()
+                .forEach(node ->
+                        hosts.put(node.getName(), new SimulatedHost(site.scheduler(), node, transfersByAddress)));
         int shardIndex = Shards.getShardIndex(Names.deriveGroupId(groupName));
         site.region().setSupervisorFactory((loop, network) -> {
             var supervisor = new ShardSupervisor(
@@ -116,7 +119,9 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public void startIncomingInstance(ServerInstance instance, ServerSpec server, long migrationIndex) {
-        addInstance(instance, server.listDiskNames().stream().map(instance::formatExportName).toList());
+        addInstance(
+                instance,
+                server.listDiskNames().stream().map(instance::formatExportName).toList());
         transfers.put(instance, new SimulatedTransfer(scheduler, migrationIndex, instances.get(instance)));
     }
 

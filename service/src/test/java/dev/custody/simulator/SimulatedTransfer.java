@@ -27,7 +27,9 @@ final class SimulatedTransfer {
 
     void startSending(List<RecordAppender> sourceAppenders, boolean fails) {
         source = sourceAppenders;
-        scheduler.schedule(scheduler.drawDuration(Duration.ZERO, MAX_COPY_DURATION), fails ? this::abortTransfer : this::finishTransfer);
+        scheduler.schedule(
+                scheduler.drawDuration(Duration.ZERO, MAX_COPY_DURATION),
+                fails ? this::abortTransfer : this::finishTransfer);
     }
 
     boolean isComplete() {
@@ -46,7 +48,9 @@ final class SimulatedTransfer {
 
     void resumeMachine(List<RecordAppender> machine) {
         assertThat(hasMachineResumed).as("the other machine has resumed").isFalse();
-        assertThat(isComplete || !machine.equals(target)).as("the machine has all its memory").isTrue();
+        assertThat(isComplete || !machine.equals(target))
+                .as("the machine has all its memory")
+                .isTrue();
         hasMachineResumed = true;
         abortTransfer();
         machine.forEach(appender -> appender.setPaused(false));

@@ -182,7 +182,8 @@ final class MessageFuzzTest {
                                 assignments,
                                 ServerMessage.Action.STOP,
                                 List.of(new ServerMessage.StopOrder(id, true)),
-                                version, Map.of()),
+                                version,
+                                Map.of()),
                         new ServerMessage.ServerReport(
                                 id,
                                 version,
@@ -192,7 +193,9 @@ final class MessageFuzzTest {
                                 false,
                                 List.of(new ServerMessage.StartRequest("web", id)),
                                 List.of(ServerCondition.createUnreported("web", "north-1")),
-                                Map.of("app", id), List.of(new ServerMessage.MigrationReport(1, new ServerMessage.MigrationEndpoint("a", "b"), true, "c"))),
+                                Map.of("app", id),
+                                List.of(new ServerMessage.MigrationReport(
+                                        1, new ServerMessage.MigrationEndpoint("a", "b"), true, "c"))),
                         new PeerDirectoryMessage(new RegionIdentity(
                                 "north",
                                 id,

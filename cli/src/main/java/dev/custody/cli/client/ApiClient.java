@@ -1,6 +1,5 @@
 package dev.custody.cli.client;
 
-import dev.custody.api.model.ServerList;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.AttachmentList;
@@ -27,6 +26,7 @@ import dev.custody.api.model.PinnedSnapshot;
 import dev.custody.api.model.RangeDigest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
+import dev.custody.api.model.ServerList;
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import dev.custody.security.NbdUrls;

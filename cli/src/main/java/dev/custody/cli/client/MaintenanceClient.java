@@ -1,20 +1,20 @@
 package dev.custody.cli.client;
 
-import dev.custody.model.HandoverStatus;
-import dev.custody.model.ServerStatus;
-import dev.custody.api.model.NodeList;
-import dev.custody.api.model.ServerList;
-import dev.custody.api.model.ServerChangeView;
-import dev.custody.api.model.ServerChangeRequest;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.NodeChangeView;
+import dev.custody.api.model.NodeList;
 import dev.custody.api.model.RebuildRequest;
 import dev.custody.api.model.RebuildView;
 import dev.custody.api.model.RegionRecoveryRequest;
 import dev.custody.api.model.RegionRecoveryView;
 import dev.custody.api.model.RegionStopView;
+import dev.custody.api.model.ServerChangeRequest;
+import dev.custody.api.model.ServerChangeView;
+import dev.custody.api.model.ServerList;
+import dev.custody.model.HandoverStatus;
 import dev.custody.model.Names;
+import dev.custody.model.ServerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +79,8 @@ public final class MaintenanceClient {
         return retrier.retryRequest(() -> region.listServers(groupName));
     }
 
-    public ServerChangeView changeServer(String groupName, String serverName, ServerChangeRequest request, boolean dryRun) {
+    public ServerChangeView changeServer(
+            String groupName, String serverName, ServerChangeRequest request, boolean dryRun) {
         String path = "/v1/groups/%s/servers/%s?dry_run=%s"
                 .formatted(Names.checkName("group", groupName), Names.checkName("server", serverName), dryRun);
         return retrier.retryRequest(() -> region.sendChange(path, request, ServerChangeView.class, dryRun));
@@ -89,10 +90,16 @@ public final class MaintenanceClient {
     public ServerStatus awaitServer(String groupName, String serverName, String requestId) {
         while (true) {
             ServerList list = listServers(groupName);
-            ServerStatus server = list.servers().stream().filter(entry -> entry.name().equals(serverName)).findFirst().orElse(null);
+            ServerStatus server = list.servers().stream()
+                    .filter(entry -> entry.name().equals(serverName))
+                    .findFirst()
+                    .orElse(null);
             if (list.unavailableGroups().isEmpty()) {
-                if (server == null || server.handover() == null || !server.handover().requestId().equals(requestId)) {
-                    throw new IncompleteException("server %s/%s has been changed by another request".formatted(groupName, serverName));
+                if (server == null
+                        || server.handover() == null
+                        || !server.handover().requestId().equals(requestId)) {
+                    throw new IncompleteException(
+                            "server %s/%s has been changed by another request".formatted(groupName, serverName));
                 }
                 if (server.handover().phase() != HandoverStatus.Phase.PENDING
                         && (server.condition() == null || !server.condition().mayStillStart())) {
@@ -100,7 +107,8 @@ public final class MaintenanceClient {
                 }
             }
             if (deadline.hasExpired()) {
-                throw new IncompleteException("timeout: the request for server %s/%s continues".formatted(groupName, serverName));
+                throw new IncompleteException(
+                        "timeout: the request for server %s/%s continues".formatted(groupName, serverName));
             }
             deadline.sleepFor(POLL_INTERVAL);
         }

@@ -1,17 +1,19 @@
 package dev.custody.cli.commands;
 
-import dev.custody.cli.ExitCode;
 import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.MaintenanceClient;
 import dev.custody.model.ServerAction;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "handover", description = "Declare an external server's live migration, before its target attaches.")
 final class AttachmentHandoverCommand extends ServerChangeCommand {
-    @Option(names = "--to-node", paramLabel = "NODE", description = "The node whose gateway the target uses. Optional with --cancel or --complete.")
+    @Option(
+            names = "--to-node",
+            paramLabel = "NODE",
+            description = "The node whose gateway the target uses. Optional with --cancel or --complete.")
     private @Nullable String nodeName;
 
     @Option(names = "--cancel", description = "Fence the target instead. It is refused once the source is fenced.")

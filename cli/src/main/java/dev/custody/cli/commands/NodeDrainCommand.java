@@ -1,13 +1,13 @@
 package dev.custody.cli.commands;
 
-import dev.custody.model.ServerAction;
-import dev.custody.cli.CommandException;
-import java.util.List;
 import dev.custody.api.model.NodeChangeView;
+import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MaintenanceClient;
+import dev.custody.model.ServerAction;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,7 +20,9 @@ final class NodeDrainCommand extends MaintenanceCommand {
     @Option(names = "--cancel", description = "Let the node hold replicas again.")
     private boolean cancel;
 
-    @Option(names = "--servers", description = "Also move its managed servers: running virtual machines live, and others by a restart.")
+    @Option(
+            names = "--servers",
+            description = "Also move its managed servers: running virtual machines live, and others by a restart.")
     private boolean movesServers;
 
     @Override
@@ -36,7 +38,9 @@ final class NodeDrainCommand extends MaintenanceCommand {
         var serverDrain = new ServerDrain(client, node.name, changeOptions.getRequestId());
         List<ServerDrain.Move> moves = movesServers ? serverDrain.planMoves() : List.of();
         moves.forEach(move -> output.printProgress(markDryRun(move.formatText())));
-        if (!changeOptions.dryRun && !changeOptions.confirmed && moves.stream().anyMatch(move -> move.action() == ServerAction.RESTART)) {
+        if (!changeOptions.dryRun
+                && !changeOptions.confirmed
+                && moves.stream().anyMatch(move -> move.action() == ServerAction.RESTART)) {
             askForConfirmation("Restart the servers that cannot be migrated?");
         }
         NodeChangeView accepted = client.setDraining(node.name, !cancel, changeOptions.dryRun);

@@ -21,7 +21,8 @@ abstract class ServerChangeCommand extends MaintenanceCommand {
         return server.locateRegion(cluster);
     }
 
-    final ServerChangeView sendChange(MaintenanceClient client, ServerAction action, @Nullable String nodeName, boolean dryRun) {
+    final ServerChangeView sendChange(
+            MaintenanceClient client, ServerAction action, @Nullable String nodeName, boolean dryRun) {
         var request = new ServerChangeRequest(changeOptions.getRequestId(), action, nodeName);
         return client.changeServer(server.getGroupName(), server.getServerName(), request, dryRun);
     }

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import java.util.List;
 import picocli.CommandLine.Command;
 
 @Command(

@@ -1,7 +1,7 @@
 package dev.custody.cli.commands;
 
-import dev.custody.cli.ExitCode;
 import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.MaintenanceClient;
 import dev.custody.model.ServerAction;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package dev.custody.cli.commands;
 
-import dev.custody.api.model.ServerList;
 import dev.custody.api.model.ApiError;
-import dev.custody.cli.ExitCode;
+import dev.custody.api.model.ServerList;
 import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.RegionResponses;
@@ -18,7 +18,10 @@ final class ServerReference {
     @Parameters(paramLabel = "GROUP/SERVER", description = "The server, and its group.")
     private String path;
 
-    @Option(names = "--region", paramLabel = "REGION", description = "The server's region, if the group is active in both.")
+    @Option(
+            names = "--region",
+            paramLabel = "REGION",
+            description = "The server's region, if the group is active in both.")
     private @Nullable String regionName;
 
     String getGroupName() {
@@ -36,11 +39,13 @@ final class ServerReference {
         }
         RegionResponses<ServerList> lists = cluster.queryRegions(region -> region.listServers(groupName));
         List<String> regionNames = lists.responses().values().stream()
-                .filter(list -> list.servers().stream().anyMatch(server -> server.name().equals(getServerName())))
+                .filter(list ->
+                        list.servers().stream().anyMatch(server -> server.name().equals(getServerName())))
                 .map(ServerList::region)
                 .toList();
         if (regionNames.size() > 1) {
-            throw new CommandException(ExitCode.USAGE, "group %s is active in both regions; pass --region".formatted(groupName));
+            throw new CommandException(
+                    ExitCode.USAGE, "group %s is active in both regions; pass --region".formatted(groupName));
         }
         return regionNames.stream()
                 .findFirst()
@@ -49,7 +54,8 @@ final class ServerReference {
                         .map(ServerList::region)
                         .findFirst())
                 .map(cluster::getRegion)
-                .orElseThrow(() -> lists.createNotFoundError(ApiError.Code.NOT_FOUND, "server %s of an active group".formatted(path)));
+                .orElseThrow(() -> lists.createNotFoundError(
+                        ApiError.Code.NOT_FOUND, "server %s of an active group".formatted(path)));
     }
 
     private String[] splitPath() {

@@ -2,8 +2,8 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.ServerList;
 import dev.custody.cli.Table;
-import dev.custody.model.ServerStatus;
 import dev.custody.model.HandoverStatus;
+import dev.custody.model.ServerStatus;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -11,26 +11,30 @@ import org.jspecify.annotations.Nullable;
 /** Both regions' servers. */
 record ServerReport(List<ServerList> regions, List<String> unreachableRegions) {
     static boolean hasMoveSucceeded(ServerStatus server) {
-        return server.handover() != null && server.handover().phase() == HandoverStatus.Phase.COMPLETED && server.condition() == null;
+        return server.handover() != null
+                && server.handover().phase() == HandoverStatus.Phase.COMPLETED
+                && server.condition() == null;
     }
 
     static String formatServer(ServerStatus server) {
-        return "%s/%s: %s%s".formatted(
-                server.group(),
-                server.name(),
-                formatHandover(server.handover()),
-                server.host() == null ? "" : "; on %s it is %s".formatted(server.host(), formatState(server)));
+        return "%s/%s: %s%s"
+                .formatted(
+                        server.group(),
+                        server.name(),
+                        formatHandover(server.handover()),
+                        server.host() == null ? "" : "; on %s it is %s".formatted(server.host(), formatState(server)));
     }
 
     String formatText() {
         Table table = new Table("SERVER", "REGION", "DRIVER", "HOST", "STATE", "LATEST MOVE");
-        regions.forEach(list -> list.servers().forEach(server -> table.addRow(
-                server.group() + "/" + server.name(),
-                list.region(),
-                server.driver() == null ? "-" : server.driver(),
-                server.host() == null ? "-" : server.host(),
-                formatState(server),
-                formatHandover(server.handover()))));
+        regions.forEach(list -> list.servers()
+                .forEach(server -> table.addRow(
+                        server.group() + "/" + server.name(),
+                        list.region(),
+                        server.driver() == null ? "-" : server.driver(),
+                        server.host() == null ? "-" : server.host(),
+                        formatState(server),
+                        formatHandover(server.handover()))));
         return table.formatRows();
     }
 
@@ -38,7 +42,10 @@ record ServerReport(List<ServerList> regions, List<String> unreachableRegions) {
         if (server.condition() == null) {
             return server.driver() == null ? "external" : "running";
         }
-        return "%s (%s)".formatted(server.condition().state().name().toLowerCase(Locale.ROOT), server.condition().message());
+        return "%s (%s)"
+                .formatted(
+                        server.condition().state().name().toLowerCase(Locale.ROOT),
+                        server.condition().message());
     }
 
     private static String formatHandover(@Nullable HandoverStatus handover) {

@@ -15,8 +15,10 @@ final class ServerRestartCommand extends ServerChangeCommand {
     @Override
     int runMaintenance(MaintenanceClient client) {
         if (!changeOptions.dryRun && !changeOptions.confirmed) {
-            ServerStatus server = sendChange(client, ServerAction.RESTART, hostName, true).server();
-            askForConfirmation("Stop server %s/%s on %s, and start it again?".formatted(server.group(), server.name(), server.host()));
+            ServerStatus server =
+                    sendChange(client, ServerAction.RESTART, hostName, true).server();
+            askForConfirmation("Stop server %s/%s on %s, and start it again?"
+                    .formatted(server.group(), server.name(), server.host()));
         }
         return runChange(client, ServerAction.RESTART, hostName);
     }

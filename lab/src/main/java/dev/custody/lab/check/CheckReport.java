@@ -68,7 +68,9 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Pr
         counts.put(
                 "resizes",
                 HistoryChecker.selectEvents(events, Event.Resize.class).count());
-        counts.put("handovers", HistoryChecker.selectEvents(events, Event.Handover.class).count());
+        counts.put(
+                "handovers",
+                HistoryChecker.selectEvents(events, Event.Handover.class).count());
         counts.put("abandoned_held_writes", countAbandonedWrites(events, true));
         counts.put("abandoned_delayed_writes", countAbandonedWrites(events, false));
         counts.put(

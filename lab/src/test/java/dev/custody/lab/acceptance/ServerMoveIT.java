@@ -1,23 +1,23 @@
 package dev.custody.lab.acceptance;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import dev.custody.cli.Main;
-import dev.custody.lab.harness.Operator;
-import dev.custody.lab.local.ClusterOptions;
-import java.util.Map;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.custody.cli.Main;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.nbd.NbdClient;
+import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
+import dev.custody.lab.local.ClusterOptions;
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -65,7 +65,8 @@ class ServerMoveIT {
 
         cluster.runCustody("node", "drain", "north-4", "--servers", "--yes").assertSuccess();
 
-        assertThat(cluster.runCustodyJson("server", "list", "--host", "north-1").findValuesAsText("name")).containsExactly("app");
+        assertThat(cluster.runCustodyJson("server", "list", "--host", "north-1").findValuesAsText("name"))
+                .containsExactly("app");
         assertThat(cluster.getLocalCluster().listManagedServers(NORTH))
                 .isNotEmpty()
                 .allMatch(process -> process.workingDirectory().toString().contains("north-1"));
@@ -74,16 +75,27 @@ class ServerMoveIT {
     private void runHook(String nodeName, String operation) throws Exception {
         Path launcher = Files.writeString(
                 cluster.getWorkingDirectory().resolve("custody"),
-                "#!/bin/sh%nexec '%s/bin/java' -cp '%s' %s \"$@\"%n".formatted(System.getProperty("java.home"), System.getProperty("java.class.path"), Main.class.getName()));
+                "#!/bin/sh%nexec '%s/bin/java' -cp '%s' %s \"$@\"%n"
+                        .formatted(
+                                System.getProperty("java.home"),
+                                System.getProperty("java.class.path"),
+                                Main.class.getName()));
         Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
         Path settings = Files.writeString(
                 cluster.getWorkingDirectory().resolve("hook.conf"),
-                "CUSTODY_COMMAND='%s'%nCUSTODY_CONFIG='%s'%nCUSTODY_REGION=north%nCUSTODY_NODE=%s%n".formatted(
-                        launcher, cluster.getLocalCluster().getLayout().getClientConfigurationFile(), nodeName));
+                "CUSTODY_COMMAND='%s'%nCUSTODY_CONFIG='%s'%nCUSTODY_REGION=north%nCUSTODY_NODE=%s%n"
+                        .formatted(
+                                launcher,
+                                cluster.getLocalCluster().getLayout().getClientConfigurationFile(),
+                                nodeName));
         cluster.runProgram(
-                        "bash", "-c", "CUSTODY_HOOK_SETTINGS=$0 bash \"$1\" guest \"$2\" - - <<<\"$3\"",
+                        "bash",
+                        "-c",
+                        "CUSTODY_HOOK_SETTINGS=$0 bash \"$1\" guest \"$2\" - - <<<\"$3\"",
                         settings.toString(),
-                        Path.of("../packaging/share/libvirt/custody-hook.sh").toAbsolutePath().toString(),
+                        Path.of("../packaging/share/libvirt/custody-hook.sh")
+                                .toAbsolutePath()
+                                .toString(),
                         operation,
                         "<domain><metadata><custody:server xmlns:custody='urn:custody'>orders/db</custody:server></metadata></domain>")
                 .assertSuccess();
@@ -94,7 +106,9 @@ class ServerMoveIT {
     }
 
     private ServerStatus readServer(int serverIndex) {
-        return Operator.awaitCondition("the group answers").until(() -> getRegion().listServers("orders").servers(), servers -> !servers.isEmpty()).get(serverIndex);
+        return Operator.awaitCondition("the group answers")
+                .until(() -> getRegion().listServers("orders").servers(), servers -> !servers.isEmpty())
+                .get(serverIndex);
     }
 
     private ApiClient getRegion() {

@@ -76,8 +76,10 @@ class VirtualMachineIT {
         Path sourceConsole = startMachine().workingDirectory().resolve("db.console");
         waitForOrders(sourceConsole, 12);
 
-        cluster.runCustody("server", "migrate", "orders/db", "--to-host", "north-2").assertSuccess();
-        Operator.awaitCondition("the source has exited").until(() -> listMachines(NORTH).size() == 1);
+        cluster.runCustody("server", "migrate", "orders/db", "--to-host", "north-2")
+                .assertSuccess();
+        Operator.awaitCondition("the source has exited")
+                .until(() -> listMachines(NORTH).size() == 1);
         Path targetConsole = listMachines(NORTH).getFirst().workingDirectory().resolve("db.console");
         assertThat(targetConsole).isNotEqualTo(sourceConsole);
         waitForOrders(targetConsole, 3);

@@ -72,7 +72,8 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
         Handover latest = state.getHandovers().findHandover(server.name());
         boolean isRepeated = latest != null && latest.status().requestId().equals(request.requestId());
         if (latest != null && !isRepeated && latest.logIndex() > request.readLogIndex()) {
-            return "request %s has changed the server meanwhile".formatted(latest.status().requestId());
+            return "request %s has changed the server meanwhile"
+                    .formatted(latest.status().requestId());
         }
         if (request.action() == ServerAction.COMPLETE_HANDOVER || request.action() == ServerAction.CANCEL_HANDOVER) {
             return latest == null ? "it has no handover" : endHandover(request, latest);
@@ -81,10 +82,15 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
             return checkRepetition(request, latest.status());
         }
         // An external target that has attached may be the running guest, and one that has not has nothing to lose.
-        if (latest != null && latest.hasPhase(Phase.PENDING) && (latest.instances() != null || !latest.targets().isEmpty())) {
-            return "its handover to node %s is pending, and must first be completed or cancelled".formatted(latest.status().toNode());
+        if (latest != null
+                && latest.hasPhase(Phase.PENDING)
+                && (latest.instances() != null || !latest.targets().isEmpty())) {
+            return "its handover to node %s is pending, and must first be completed or cancelled"
+                    .formatted(latest.status().toNode());
         }
-        if (request.nodeName() != null && servers.describeHosts().hosts().stream().noneMatch(host -> host.name().equals(request.nodeName()))) {
+        if (request.nodeName() != null
+                && servers.describeHosts().hosts().stream()
+                        .noneMatch(host -> host.name().equals(request.nodeName()))) {
             return "region %s has no node %s".formatted(context.getRegions().localRegion(), request.nodeName());
         }
         if (request.action() != ServerAction.DECLARE_HANDOVER) {
@@ -115,7 +121,9 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
             return "its latest handover is to node %s, not to node %s".formatted(status.toNode(), request.nodeName());
         }
         if (handover.hasPhase(Phase.COMPLETED)) {
-            return completes ? null : "its handover to node %s has already fenced the source".formatted(status.toNode());
+            return completes
+                    ? null
+                    : "its handover to node %s has already fenced the source".formatted(status.toNode());
         }
         if (handover.hasPhase(Phase.CANCELLED)) {
             return completes ? "its handover was cancelled: " + status.reason() : null;
@@ -127,9 +135,12 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
             return "only %d of its %d disks have been attached on node %s"
                     .formatted(handover.targets().size(), handover.diskNumbers().size(), status.toNode());
         }
-        proposeUnlessDryRun(request, completes
-                ? new GroupCommand.CompleteHandover(handover.serverName())
-                : new GroupCommand.CancelHandover(handover.serverName(), "request %s has cancelled it".formatted(request.requestId())));
+        proposeUnlessDryRun(
+                request,
+                completes
+                        ? new GroupCommand.CompleteHandover(handover.serverName())
+                        : new GroupCommand.CancelHandover(
+                                handover.serverName(), "request %s has cancelled it".formatted(request.requestId())));
         return null;
     }
 
@@ -143,20 +154,29 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
         String targetHost = requireNonNullElse(request.nodeName(), sourceHost);
         RegionHosts hosts = servers.describeHosts();
         ServerSpec moved = server.withHost(hosts.regionName(), targetHost);
-        Refusal refusal = new ServerCheck(hosts).checkFailoverTarget(getLayout().spec().withServers(context.getGroupName(), List.of(moved)));
+        Refusal refusal = new ServerCheck(hosts)
+                .checkFailoverTarget(getLayout().spec().withServers(context.getGroupName(), List.of(moved)));
         if (refusal != null) {
             return refusal.message();
         }
-        UUID sourceId = state.getOwners().copyInstanceIds().getOrDefault(sourceHost, Map.of()).get(server.name());
-        boolean isStopping = sourceId != null && state.getServerStops().getStops().containsKey(sourceId);
+        UUID sourceId = state.getOwners()
+                .copyInstanceIds()
+                .getOrDefault(sourceHost, Map.of())
+                .get(server.name());
+        boolean isStopping =
+                sourceId != null && state.getServerStops().getStops().containsKey(sourceId);
         Owner source = sourceId == null ? null : new Owner(sourceId, sourceHost);
         if (request.action() == ServerAction.RESTART) {
             // The stop comes first, because a repeated request does nothing once the declaration has committed.
             if (sourceId != null && !isStopping) {
                 var stop = new ServerStops.Stop(sourceHost, server.name(), List.of(), false);
-                proposeUnlessDryRun(request, new GroupCommand.StopInstances(Map.of(sourceId, stop), context.getLoop().getWallClockMillis()));
+                proposeUnlessDryRun(
+                        request,
+                        new GroupCommand.StopInstances(
+                                Map.of(sourceId, stop), context.getLoop().getWallClockMillis()));
             }
-            declareHandover(request, targetHost, List.of(), source == null ? null : new Handover.Instances(source, source, 0));
+            declareHandover(
+                    request, targetHost, List.of(), source == null ? null : new Handover.Instances(source, source, 0));
             return null;
         }
         if (hosts.listPossibleHosts(moved).getFirst().driverTypes().get(server.driver()) != DriverType.QEMU) {
@@ -169,9 +189,10 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
         if (source == null || isStopping || (condition != null && !condition.mayStillStart())) {
             return "it is not running; use `custody server restart --to-host`";
         }
-        var instances = new Handover.Instances(
-source, new Owner(context.generateId(), targetHost), context.getRecoveryTerm());
-        Map<String, Owner> owners = state.getOwners().mapOwnersByName(getLayout().diskNames(), context.getRecoveryTerm());
+        var instances =
+                new Handover.Instances(source, new Owner(context.generateId(), targetHost), context.getRecoveryTerm());
+        Map<String, Owner> owners =
+                state.getOwners().mapOwnersByName(getLayout().diskNames(), context.getRecoveryTerm());
         if (!server.listDiskNames().stream().map(owners::get).allMatch(instances.source()::equals)) {
             return "its running instance does not own all its disks; use `custody server restart --to-host`";
         }
@@ -179,12 +200,15 @@ source, new Owner(context.generateId(), targetHost), context.getRecoveryTerm());
         return null;
     }
 
-    private void declareHandover(ChangeServer request, String nodeName, List<String> diskNames, Handover.@Nullable Instances instances) {
-        proposeUnlessDryRun(request, new GroupCommand.DeclareHandover(
-                request.serverName(),
-                new HandoverStatus(request.requestId(), getKind(request), nodeName, Phase.PENDING, ""),
-                diskNames.stream().map(getLayout().diskNames()::indexOf).toList(),
-                instances));
+    private void declareHandover(
+            ChangeServer request, String nodeName, List<String> diskNames, Handover.@Nullable Instances instances) {
+        proposeUnlessDryRun(
+                request,
+                new GroupCommand.DeclareHandover(
+                        request.serverName(),
+                        new HandoverStatus(request.requestId(), getKind(request), nodeName, Phase.PENDING, ""),
+                        diskNames.stream().map(getLayout().diskNames()::indexOf).toList(),
+                        instances));
     }
 
     private static Kind getKind(ChangeServer request) {
@@ -204,7 +228,10 @@ source, new Owner(context.generateId(), targetHost), context.getRecoveryTerm());
         // A host's last report can predate a logged stop.
         context.getCommitted().getServerStops().getStops().values().stream()
                 .filter(this::isOnCurrentHost)
-                .forEach(stop -> conditions.put(stop.serverName(), new ServerCondition(stop.serverName(), stop.host(), ServerCondition.State.PENDING, "stopping")));
+                .forEach(stop -> conditions.put(
+                        stop.serverName(),
+                        new ServerCondition(
+                                stop.serverName(), stop.host(), ServerCondition.State.PENDING, "stopping")));
         servers.listServersNotRunning().forEach(condition -> conditions.put(condition.name(), condition));
         return conditions;
     }

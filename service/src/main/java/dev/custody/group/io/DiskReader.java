@@ -95,7 +95,8 @@ public final class DiskReader {
                         ? null
                         : new Attachment.ServerIdentity(request.instanceId(), request.instanceNumber()),
                 state.getLogIndex(),
-                context.getRecoveryTerm(), null);
+                context.getRecoveryTerm(),
+                null);
         return new Attached(null, "", attachment, state.getWriter(diskNumber).sessionId());
     }
 

@@ -1,6 +1,5 @@
 package dev.custody.group.io;
 
-import dev.custody.group.state.Handover;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import dev.custody.group.rpc.GroupReply.Written;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.Handover;
 import dev.custody.group.state.WriterState;
 import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
@@ -225,7 +225,8 @@ public final class DiskWriter {
         Handover handover = context.getProposed().getHandovers().findPendingHandover(attachment.diskNumber());
         Handover.Target target = handover == null ? null : handover.targets().get(attachment.diskNumber());
         if (handover != null && target != null && attachment.logIndex() >= target.logIndex()) {
-            context.propose(new GroupCommand.CancelHandover(handover.serverName(), "a connection that is newer than the target's has written"));
+            context.propose(new GroupCommand.CancelHandover(
+                    handover.serverName(), "a connection that is newer than the target's has written"));
         }
     }
 
@@ -258,7 +259,9 @@ public final class DiskWriter {
         if (context.getProposed().getUnguardedWriters().refusesWrites(request.attachment())) {
             return DiskError.STALE_CLIENTS;
         }
-        return context.getProposed().isStale(request.attachment(), writer.gatewayId()) ? DiskError.STALE_ATTACHMENT : null;
+        return context.getProposed().isStale(request.attachment(), writer.gatewayId())
+                ? DiskError.STALE_ATTACHMENT
+                : null;
     }
 
     private @Nullable DiskError proposeWrite(

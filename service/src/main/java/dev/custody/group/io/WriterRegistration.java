@@ -1,15 +1,15 @@
 package dev.custody.group.io;
 
-import dev.custody.group.state.DiskOwners;
-import dev.custody.group.state.Handover;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.UnguardedWriter;
+import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.Handover;
 import java.util.function.Consumer;
 
 /** Logs who may write a disk before an attach is answered: a client without an epoch, a handover's target, or an external server's instance. */
@@ -28,7 +28,8 @@ public record WriterRegistration(PrimaryContext context, DiskReader reader) {
         DiskOwners owners = context.getCommitted().getOwners();
         GroupRequest.Connection connection = request.connection();
         if (connection != null && admitHandoverTarget(request, connection, attachment)) {
-            var admitted = new GroupReply.Attached(null, "", attachment.markHandoverTarget(connection.connectionId()), 0);
+            var admitted =
+                    new GroupReply.Attached(null, "", attachment.markHandoverTarget(connection.connectionId()), 0);
             context.publish(() -> respond.accept(admitted));
         } else if (request.unguardedWriter() != null) {
             context.publish(() -> respond.accept(reply));
@@ -60,7 +61,8 @@ public record WriterRegistration(PrimaryContext context, DiskReader reader) {
     }
 
     /** Returns whether the connection is the disk's target. Only the first is, because a later one may have replaced it. */
-    private boolean admitHandoverTarget(GroupRequest.Attach request, GroupRequest.Connection connection, Attachment attachment) {
+    private boolean admitHandoverTarget(
+            GroupRequest.Attach request, GroupRequest.Connection connection, Attachment attachment) {
         int diskNumber = attachment.diskNumber();
         Handover handover = context.getProposed().getHandovers().findPendingHandover(diskNumber);
         if (handover == null || !handover.status().toNode().equals(connection.nodeName())) {
@@ -73,9 +75,11 @@ public record WriterRegistration(PrimaryContext context, DiskReader reader) {
         boolean mayOwnDisk = handover.instances() != null
                 ? handover.instances().target().instanceId().equals(request.instanceId())
                 : !owners.isFenced(attachment)
-                        || (request.instanceNumber() != null && owners.canClaimDisk(diskNumber, request.instanceNumber()));
+                        || (request.instanceNumber() != null
+                                && owners.canClaimDisk(diskNumber, request.instanceNumber()));
         if (mayOwnDisk) {
-            context.propose(new GroupCommand.AdmitHandoverTarget(diskNumber, connection.connectionId(), request.instanceNumber()));
+            context.propose(new GroupCommand.AdmitHandoverTarget(
+                    diskNumber, connection.connectionId(), request.instanceNumber()));
         }
         return mayOwnDisk;
     }

@@ -1,7 +1,5 @@
 package dev.custody.group.primary;
 
-import dev.custody.model.HandoverStatus.Phase;
-import dev.custody.group.state.Handover;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,7 +7,9 @@ import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.Handover;
 import dev.custody.group.state.ServerStops.Stop;
+import dev.custody.model.HandoverStatus.Phase;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +40,11 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     @Override
     public OwnerTable getOwnerTable() {
         GroupState state = context.getCommitted();
-        long logIndex =
-                Math.max(state.getOwners().getLogIndex(), Math.max(state.getServerStops().getLogIndex(), state.getHandovers().getLogIndex()));
+        long logIndex = Math.max(
+                state.getOwners().getLogIndex(),
+                Math.max(
+                        state.getServerStops().getLogIndex(),
+                        state.getHandovers().getLogIndex()));
         if (logIndex != table.logIndex()) {
             table = new OwnerTable(
                     logIndex,
@@ -50,7 +53,10 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
                             : Map.of(),
                     state.getOwners().copyInstanceIds(),
                     new TreeMap<>(state.getServerStops().getStops()),
-                    state.getOwners().listKilledServers(), state.getHandovers().listHandovers().stream().filter(handover -> handover.instances() != null).toList());
+                    state.getOwners().listKilledServers(),
+                    state.getHandovers().listHandovers().stream()
+                            .filter(handover -> handover.instances() != null)
+                            .toList());
         }
         return table;
     }
@@ -99,9 +105,10 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     public void endMigration(Handover migration, @Nullable String cancellationReason) {
         Handover latest = context.getProposed().getHandovers().findHandover(migration.serverName());
         if (latest != null && latest.logIndex() == migration.logIndex() && latest.hasPhase(Phase.PENDING)) {
-            context.propose(cancellationReason == null
-                    ? new GroupCommand.CompleteHandover(migration.serverName())
-                    : new GroupCommand.CancelHandover(migration.serverName(), cancellationReason));
+            context.propose(
+                    cancellationReason == null
+                            ? new GroupCommand.CompleteHandover(migration.serverName())
+                            : new GroupCommand.CancelHandover(migration.serverName(), cancellationReason));
         }
     }
 

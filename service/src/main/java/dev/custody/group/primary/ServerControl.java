@@ -1,10 +1,10 @@
 package dev.custody.group.primary;
 
-import dev.custody.group.state.Handovers;
-import dev.custody.group.state.GroupState;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.ServerSupervisor.Goal;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.Handovers;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.RegionHosts;
@@ -75,7 +75,8 @@ public final class ServerControl {
     public void advance(long nowMillis, boolean peerReachable) {
         List<ServerSpec> servers = listManagedServers();
         stopRequests.removeIf(request -> request.run() != null && request.run().answerIfClosed());
-        if (order != null && orderedMoveIndex != context.getCommitted().getHandovers().getMoveIndex()) {
+        if (order != null
+                && orderedMoveIndex != context.getCommitted().getHandovers().getMoveIndex()) {
             issueOrder(new Order(order.goal(), order.epoch(), applyHosts(order.servers()), order.homeNode()));
         }
         if (!stopRequests.isEmpty()) {
@@ -234,6 +235,8 @@ public final class ServerControl {
 
     private List<ServerSpec> applyHosts(List<ServerSpec> servers) {
         Handovers handovers = context.getCommitted().getHandovers();
-        return servers.stream().map(server -> handovers.applyHost(server, context.getRegions().localRegion())).toList();
+        return servers.stream()
+                .map(server -> handovers.applyHost(server, context.getRegions().localRegion()))
+                .toList();
     }
 }

@@ -1,7 +1,7 @@
 package dev.custody.group.primary;
 
-import dev.custody.group.state.Handover;
 import dev.custody.group.state.DiskOwners;
+import dev.custody.group.state.Handover;
 import dev.custody.group.state.ServerStops;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
@@ -54,7 +54,8 @@ public interface ServerSupervisor {
             Map<String, DiskOwners.Owner> owners,
             Map<String, Map<String, UUID>> instanceIds,
             Map<UUID, ServerStops.Stop> stops,
-            List<String> killedServers, List<Handover> migrations) {
+            List<String> killedServers,
+            List<Handover> migrations) {
         public static final OwnerTable EMPTY = new OwnerTable(0, Map.of(), Map.of(), Map.of(), List.of(), List.of());
 
         public Map<String, UUID> getInstanceIds(String host) {

@@ -21,7 +21,8 @@ public record Attachment(
         @Wire(4) @Nullable String backupId,
         @Wire(5) @Nullable ServerIdentity server,
         @Wire(6) long logIndex,
-        @Wire(7) long recoveryTerm, @Wire(8) @Nullable Long handoverConnectionId) {
+        @Wire(7) long recoveryTerm,
+        @Wire(8) @Nullable Long handoverConnectionId) {
     /** The export name has {@code instanceId} for a managed server, {@code instanceNumber} for an external one, or neither. */
     public record ServerIdentity(
             @Wire(1) @Nullable UUID instanceId,
@@ -32,6 +33,7 @@ public record Attachment(
     }
 
     public Attachment markHandoverTarget(long connectionId) {
-        return new Attachment(diskNumber, sizeBytes, activeSinceEpoch, backupId, server, logIndex, recoveryTerm, connectionId);
+        return new Attachment(
+                diskNumber, sizeBytes, activeSinceEpoch, backupId, server, logIndex, recoveryTerm, connectionId);
     }
 }

@@ -1,6 +1,5 @@
 package dev.custody.group.rpc;
 
-import dev.custody.model.ServerStatus;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
@@ -16,6 +15,7 @@ import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerStatus;
 import dev.custody.model.Stall;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
@@ -167,7 +167,8 @@ public sealed interface GroupReply {
     record Repairs(@Wire(1) List<RepairProgress> repairs) implements GroupReply {}
     /** {@code servers} is empty unless the region is active. */
     @Wire(340)
-    record Servers(@Wire(1) List<ServerStatus> servers, @Wire(2) long logIndex) implements GroupReply {}
+    record Servers(
+            @Wire(1) List<ServerStatus> servers, @Wire(2) long logIndex) implements GroupReply {}
 
     /** {@code refusal} is null if the change was made, or would be. */
     @Wire(341)

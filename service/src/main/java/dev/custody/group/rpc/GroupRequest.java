@@ -1,11 +1,11 @@
 package dev.custody.group.rpc;
 
-import dev.custody.model.ServerAction;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.PlannedCustody;
+import dev.custody.model.ServerAction;
 import dev.custody.model.Wire;
 import java.util.List;
 import java.util.UUID;
@@ -254,7 +254,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) @Nullable String backupId,
             @Wire(4) @Nullable UUID instanceId,
             @Wire(7) @Nullable Long instanceNumber,
-            @Wire(5) @Nullable UnguardedWriter unguardedWriter, @Wire(8) @Nullable Connection connection)
+            @Wire(5) @Nullable UnguardedWriter unguardedWriter,
+            @Wire(8) @Nullable Connection connection)
             implements GroupRequest<GroupReply.Attached> {
         public Attach(String diskName, @Nullable Long epoch, @Nullable String backupId) {
             this(diskName, epoch, backupId, null, null, null, null);

@@ -1,6 +1,5 @@
 package dev.custody.group.state;
 
-import dev.custody.model.HandoverStatus;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
@@ -9,6 +8,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.HandoverStatus;
 import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.Stored;
@@ -136,7 +136,9 @@ public sealed interface GroupCommand {
     record CompleteHandover(@Stored("serverName") String serverName) implements HandoverCommand {}
 
     @Stored("CancelHandover")
-    record CancelHandover(@Stored("serverName") String serverName, @Stored("reason") String reason) implements HandoverCommand {}
+    record CancelHandover(
+            @Stored("serverName") String serverName,
+            @Stored("reason") String reason) implements HandoverCommand {}
 
     /** Adds or replaces entries of {@link ServerStops}. It never replaces that of a killed instance. */
     @Stored("StopInstances")

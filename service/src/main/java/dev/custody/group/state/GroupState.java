@@ -1,12 +1,12 @@
 package dev.custody.group.state;
 
-import dev.custody.group.rpc.Attachment;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
+import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;

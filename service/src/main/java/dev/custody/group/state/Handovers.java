@@ -111,14 +111,18 @@ public final class Handovers {
     void recordSpecChange(long index, @Nullable Layout previousLayout, @Nullable Layout layout) {
         for (Handover handover : listHandovers()) {
             String name = handover.serverName();
-            ServerSpec previous = previousLayout == null ? null : previousLayout.spec().findServer(name);
+            ServerSpec previous =
+                    previousLayout == null ? null : previousLayout.spec().findServer(name);
             ServerSpec server = layout == null ? null : layout.spec().findServer(name);
             if (Objects.equals(previous, server)) {
                 continue;
             }
             logIndex = index;
             cancelIfPending(index, handover, "the server's definition has changed");
-            if (previous == null || server == null || server.driver() == null || !server.hosts().equals(previous.hosts())) {
+            if (previous == null
+                    || server == null
+                    || server.driver() == null
+                    || !server.hosts().equals(previous.hosts())) {
                 hosts.remove(name);
             }
             if (server == null) {
@@ -140,7 +144,8 @@ public final class Handovers {
     private void completeHandover(Handover handover, GroupState state) {
         handover.diskNumbers().forEach(state::fenceWriter);
         handover.targets().forEach((diskNumber, target) -> {
-            completedTargets.put(diskNumber, new Handover.Target(target.connectionId(), target.instanceNumber(), logIndex));
+            completedTargets.put(
+                    diskNumber, new Handover.Target(target.connectionId(), target.instanceNumber(), logIndex));
             if (target.instanceNumber() != null) {
                 state.getOwners().claimDisk(new GroupCommand.ClaimDisk(diskNumber, target.instanceNumber()));
             }

@@ -1,11 +1,11 @@
 package dev.custody.servers.process;
 
-import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.model.DriverType;
 import dev.custody.model.ServerSpec;
 import dev.custody.security.NbdUrls;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
+import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.servers.process.ProcessRecord.StopPhase;
 import java.io.IOException;
 import java.net.URI;
@@ -153,7 +153,8 @@ public final class ProcessDriver implements ServerDriver {
     }
 
     @Override
-    public void startIncomingInstance(ServerInstance instance, ServerSpec server, long migrationIndex) throws IOException {
+    public void startIncomingInstance(ServerInstance instance, ServerSpec server, long migrationIndex)
+            throws IOException {
         if (!hasQemuDefinition(instance)) {
             throw new IllegalArgumentException("driver=%s does not have type qemu".formatted(instance.driverName()));
         }
@@ -173,7 +174,8 @@ public final class ProcessDriver implements ServerDriver {
     }
 
     @Override
-    public void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint) throws IOException {
+    public void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint)
+            throws IOException {
         getMigration(instance).sendMemory(migrationIndex, endpoint);
     }
 
@@ -186,7 +188,9 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public boolean resumeInstance(ServerInstance instance) throws IOException {
         ProcessRecord record = getRecord(instance);
-        return record.findLiveLeader() == null || findMonitor(record) == null || getMigration(instance).resumeMachine();
+        return record.findLiveLeader() == null
+                || findMonitor(record) == null
+                || getMigration(instance).resumeMachine();
     }
 
     private QemuMigration getMigration(ServerInstance instance) throws IOException {
@@ -198,7 +202,8 @@ public final class ProcessDriver implements ServerDriver {
         return new QemuMigration(monitor);
     }
 
-    private void startProcess(ServerInstance instance, ServerSpec server, @Nullable Long migrationIndex) throws IOException {
+    private void startProcess(ServerInstance instance, ServerSpec server, @Nullable Long migrationIndex)
+            throws IOException {
         ProcessBuilder builder = createProcessBuilder(instance, server, migrationIndex != null);
         QemuMonitor monitor = hasQemuDefinition(instance) ? QemuMonitor.chooseSocket(instance) : null;
         ProcessRecord record = store.createRecord(

@@ -50,7 +50,9 @@ record QemuMigration(QemuMonitor monitor) {
         JsonNode address = queryMigration().required("socket-address").required(0);
         String boundHost = address.required("host").asText();
         return new MigrationEndpoint(
-                (boundHost.contains(":") ? "[%s]:%s" : "%s:%s").formatted(boundHost, address.required("port").asText()), key);
+                (boundHost.contains(":") ? "[%s]:%s" : "%s:%s")
+                        .formatted(boundHost, address.required("port").asText()),
+                key);
     }
 
     void sendMemory(long migrationIndex, MigrationEndpoint endpoint) throws IOException {
@@ -70,7 +72,9 @@ record QemuMigration(QemuMonitor monitor) {
         JsonNode migration = queryMigration();
         String status = migration.path("status").asText();
         if (status.equals("failed") || status.equals("cancelled")) {
-            throw new IOException("the transfer has status=%s %s".formatted(status, migration.path("error-desc").asText()).strip());
+            throw new IOException("the transfer has status=%s %s"
+                    .formatted(status, migration.path("error-desc").asText())
+                    .strip());
         }
         return status.equals("completed");
     }
@@ -94,8 +98,17 @@ record QemuMigration(QemuMonitor monitor) {
         String credentialsId = "custody-" + UUID.randomUUID();
         monitor.runCommand(
                 "object-add",
-                Map.of("qom-type", "tls-creds-psk", "id", credentialsId, "endpoint", role, "dir", String.valueOf(keyFile.getParent())));
-        monitor.runCommand("migrate-set-parameters", Map.of("tls-creds", credentialsId, "max-bandwidth", MAX_BYTES_PER_SECOND));
+                Map.of(
+                        "qom-type",
+                        "tls-creds-psk",
+                        "id",
+                        credentialsId,
+                        "endpoint",
+                        role,
+                        "dir",
+                        String.valueOf(keyFile.getParent())));
+        monitor.runCommand(
+                "migrate-set-parameters", Map.of("tls-creds", credentialsId, "max-bandwidth", MAX_BYTES_PER_SECOND));
     }
 
     private JsonNode queryMigration() throws IOException {

@@ -1,6 +1,5 @@
 package dev.custody.servers.process;
 
-import java.nio.file.DirectoryStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -83,7 +83,8 @@ record QemuMonitor(Path socket) {
     }
 
     JsonNode runCommand(String command, Map<String, ?> arguments) throws IOException {
-        var exchange = new FutureTask<>(() -> sendCommands(socket, List.of(new Command("qmp_capabilities", Map.of()), new Command(command, arguments))));
+        var exchange = new FutureTask<>(() -> sendCommands(
+                socket, List.of(new Command("qmp_capabilities", Map.of()), new Command(command, arguments))));
         Thread.startVirtualThread(exchange);
         try {
             return exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).path("return");

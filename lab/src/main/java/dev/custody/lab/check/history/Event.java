@@ -175,7 +175,14 @@ public sealed interface Event {
     record FinalImage(String group, String region, long epoch, List<CellRun> image) implements GroupEvent {}
 
     /** After {@code ending}, the side of a handover that it must have fenced wrote to each of the server's disks. */
-    record Handover(String group, String sourceGateway, String targetGateway, Interval time, Ending ending, boolean acknowledged) implements GroupEvent {
+    record Handover(
+            String group,
+            String sourceGateway,
+            String targetGateway,
+            Interval time,
+            Ending ending,
+            boolean acknowledged)
+            implements GroupEvent {
         /** The first two fence the source, and the others the target. */
         public enum Ending {
             FIRST_WRITE,

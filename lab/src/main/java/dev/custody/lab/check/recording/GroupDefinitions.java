@@ -32,7 +32,9 @@ final class GroupDefinitions {
         if (growingBytes != null) {
             disks.add(new GroupFile.Disk(GROWING_DISK, growingBytes.toString()));
         }
-        List<GroupFile.Disk> migratingDisks = MIGRATING_DISKS.stream().map(name -> new GroupFile.Disk(name, Integer.toString(CellCodec.BLOCK_BYTES))).toList();
+        List<GroupFile.Disk> migratingDisks = MIGRATING_DISKS.stream()
+                .map(name -> new GroupFile.Disk(name, Integer.toString(CellCodec.BLOCK_BYTES)))
+                .toList();
         return new GroupFile.Group(
                 group,
                 region,
@@ -40,7 +42,9 @@ final class GroupDefinitions {
                 Recorder.RPO.toSeconds() + "s",
                 workload.usesStrictRpo() ? GroupSpec.RpoPolicy.STRICT : null,
                 null,
-                List.of(new GroupFile.Server(MIGRATING_SERVER, null, null, null, null, migratingDisks), new GroupFile.Server("server", null, null, null, null, disks)),
+                List.of(
+                        new GroupFile.Server(MIGRATING_SERVER, null, null, null, null, migratingDisks),
+                        new GroupFile.Server("server", null, null, null, null, disks)),
                 growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",
                 null,
                 null,

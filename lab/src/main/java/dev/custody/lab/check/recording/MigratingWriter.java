@@ -80,18 +80,28 @@ final class MigratingWriter {
         List<NbdClient> fenced = ending == Ending.FIRST_WRITE || ending == Ending.COMPLETION ? source : target;
         boolean isAcknowledged = fenced.stream().anyMatch(MigratingWriter::tryWrite);
         context.history.appendEvent(new Handover(
-                group, sourceGateway.name(), targetGateway.name(), context.history.getIntervalSince(startMicros), ending, isAcknowledged));
+                group,
+                sourceGateway.name(),
+                targetGateway.name(),
+                context.history.getIntervalSince(startMicros),
+                ending,
+                isAcknowledged));
     }
 
     private void changeServer(ServerAction action, @Nullable String nodeName) {
         new MaintenanceClient(context.client.getRegion(region), new Deadline(Duration.ZERO), _ -> {})
-                .changeServer(group, GroupDefinitions.MIGRATING_SERVER, new ServerChangeRequest(UUID.randomUUID().toString(), action, nodeName), false);
+                .changeServer(
+                        group,
+                        GroupDefinitions.MIGRATING_SERVER,
+                        new ServerChangeRequest(UUID.randomUUID().toString(), action, nodeName),
+                        false);
     }
 
     private List<NbdClient> connectDisks(Gateway gateway, long epoch) throws IOException {
         List<NbdClient> connections = new ArrayList<>();
         for (String disk : GroupDefinitions.MIGRATING_DISKS) {
-            connections.add(NbdClient.connect(gateway.nbdUrl(), "%s/%s@%d".formatted(group, disk, epoch), DiskConnections.HANDSHAKE_TIMEOUT));
+            connections.add(NbdClient.connect(
+                    gateway.nbdUrl(), "%s/%s@%d".formatted(group, disk, epoch), DiskConnections.HANDSHAKE_TIMEOUT));
             openConnections.add(connections.getLast());
         }
         return connections;

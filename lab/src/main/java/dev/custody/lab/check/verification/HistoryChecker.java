@@ -57,7 +57,8 @@ public final class HistoryChecker {
                         selectEvents(events, Event.Resize.class).findAny().isEmpty();
                     case NO_LATE_WRITE ->
                         selectEvents(events, Event.Reconnection.class).findAny().isEmpty();
-case FENCED_HANDOVER -> selectEvents(events, Event.Handover.class).findAny().isEmpty();
+                    case FENCED_HANDOVER ->
+                        selectEvents(events, Event.Handover.class).findAny().isEmpty();
                     case NO_STALE_WRITE ->
                         !getStart(events).faultsRecorded()
                                 || selectEvents(events, Event.StaleClientProbe.class)

@@ -11,8 +11,11 @@ final class LateWriteCheck {
         record.listEvents(Handover.class).stream()
                 .filter(Handover::acknowledged)
                 .forEach(handover -> record.reportViolation(
-                        handover.ending() == Handover.Ending.RECONNECTION ? Promise.NO_LATE_WRITE : Promise.FENCED_HANDOVER,
-                        "a write of the fenced side was acknowledged: %s", handover));
+                        handover.ending() == Handover.Ending.RECONNECTION
+                                ? Promise.NO_LATE_WRITE
+                                : Promise.FENCED_HANDOVER,
+                        "a write of the fenced side was acknowledged: %s",
+                        handover));
     }
 
     static void checkReconnections(GroupRecord record) {
