@@ -69,7 +69,7 @@ final class HandoverSimulation implements SeededRun {
 
     private void runHandover() {
         SimulatedNode node = site.region().chooseNode();
-        Ending ending = Ending.values()[random.nextInt(Ending.values().length)];
+        Ending ending = List.of(Ending.values()).get(random.nextInt(Ending.values().length));
         deployment.record("hand over to %s, with ending=%s".formatted(node.getName(), ending));
         assertThat(migrations.changeServer(ServerAction.DECLARE_HANDOVER, node.getName()))
                 .isNull();

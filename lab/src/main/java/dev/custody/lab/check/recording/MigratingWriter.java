@@ -70,7 +70,7 @@ final class MigratingWriter {
         List<NbdClient> target = connectDisks(targetGateway, epoch);
         writeDisks(source);
         Polling.sleepFor(Duration.ofMillis(random.nextInt(MAX_MIGRATION_MILLIS)));
-        Ending ending = Ending.values()[random.nextInt(Ending.values().length)];
+        Ending ending = List.of(Ending.values()).get(random.nextInt(Ending.values().length));
         switch (ending) {
             case FIRST_WRITE -> writeDisks(target.subList(0, 1));
             case COMPLETION -> changeServer(ServerAction.COMPLETE_HANDOVER, null);
