@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.utils.ZKPaths;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
@@ -43,6 +45,9 @@ final class ZnodeCache<T> {
 
     /** The latest load. A failed one is followed by another, because each failure is a loss of the connection. */
     private volatile CompletableFuture<Void> load = CompletableFuture.failedFuture(StoreClient.createUnavailable(null));
+
+    /** That of the latest load. */
+    private volatile @Nullable ZnodeReader reader;
 
     /** {@code parentPaths} are {@code rootPath} or lie below it, and their children's names are all distinct. */
     ZnodeCache(
@@ -80,6 +85,8 @@ final class ZnodeCache<T> {
             return;
         }
         CompletableFuture<Void> newLoad = new CompletableFuture<>();
+var newReader = new ZnodeReader(handle, this::applyResult, code -> checkCode(code, newLoad));
+reader = newReader;
         load = newLoad;
         handle.addWatch(
                 rootPath, watcher, AddWatchMode.PERSISTENT_RECURSIVE, (code, _, _) -> checkCode(code, newLoad), null);
@@ -89,7 +96,7 @@ final class ZnodeCache<T> {
                     false,
                     (code, _, _, names) -> {
                         if (checkCode(code, newLoad)) {
-                            loadChildren(handle, parentPath, new HashSet<>(names), newLoad);
+                            loadChildren(newReader, parentPath, new HashSet<>(names));
                         }
                     },
                     null);
@@ -111,7 +118,7 @@ final class ZnodeCache<T> {
     }
 
     /**
-     * A session's callbacks run in order. Those before the first marker have issued their reads when it runs, and those
+     * A session's callbacks run in order. Those before the first marker have queued their reads when it runs, and those
      * reads precede the second.
      */
     private void completeAfterPendingReads(ZooKeeper handle, CompletableFuture<Void> result) {
@@ -119,6 +126,7 @@ final class ZnodeCache<T> {
                 rootPath,
                 (syncCode, _, _) -> {
                     checkCode(syncCode, result);
+requireNonNull(reader).sendQueuedReads();
                     handle.exists(
                             rootPath,
                             false,
@@ -131,41 +139,33 @@ final class ZnodeCache<T> {
                 null);
     }
 
-    private void loadChildren(ZooKeeper handle, String parentPath, Set<String> names, CompletableFuture<Void> result) {
+    private void loadChildren(ZnodeReader loadReader, String parentPath, Set<String> names) {
         // '0' follows '/', so this range holds exactly the paths below parentPath.
         for (String path : modificationZxidByPath
                 .subMap(parentPath + "/", parentPath + "0")
                 .keySet()) {
             names.add(ZKPaths.getNodeFromPath(path));
         }
-        names.forEach(name -> readValue(handle, parentPath + "/" + name, result));
+        loadReader.readPaths(names.stream().map(name -> parentPath + "/" + name).toList());
     }
 
     private void handleEvent(WatchedEvent event) {
-        ZooKeeper handle = StoreClient.findConnectedHandle(curator);
-        if (handle != null
-                && event.getPath() != null
+        if (event.getPath() != null
                 && parentPaths.contains(ZKPaths.getPathAndNode(event.getPath()).getPath())) {
-            readValue(handle, event.getPath(), load);
+            requireNonNull(reader).queueRead(event.getPath());
         }
     }
 
-    private void readValue(ZooKeeper handle, String path, CompletableFuture<Void> result) {
-        handle.getData(
-                path,
-                false,
-                (code, _, _, data, stat) -> {
-                    try {
-                        if (code == Code.NONODE.intValue()) {
-                            removeValue(path);
-                        } else if (checkCode(code, result)) {
-                            storeValue(path, data, stat);
-                        }
-                    } catch (RuntimeException failure) {
-                        fatalHandler.accept(failure);
-                    }
-                },
-                null);
+    private void applyResult(String path, OpResult.@Nullable GetDataResult result) {
+        try {
+            if (result == null) {
+                removeValue(path);
+            } else {
+                storeValue(path, result.getData(), result.getStat());
+            }
+        } catch (RuntimeException failure) {
+            fatalHandler.accept(failure);
+        }
     }
 
     private synchronized void storeValue(String path, byte[] data, Stat stat) {
