@@ -45,7 +45,7 @@ final class LoadTable {
 
     private final Map<String, NodeStatus> nodesByName = new HashMap<>();
     private final Map<String, Totals> totalsByNode = new HashMap<>();
-    private final Map<String, Long> unaccountedBytesByNode;
+    private final Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode;
     private final List<NodeStatus> candidates;
     private final CopyTable copies;
     private final Racks racks;
@@ -56,7 +56,7 @@ final class LoadTable {
             List<NodeStatus> nodes,
             List<Placement> placements,
             CopyTable copies,
-            Map<String, Long> unaccountedBytesByNode,
+            Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode,
             boolean assumesMeanSize) {
         this.unaccountedBytesByNode = unaccountedBytesByNode;
         this.copies = copies;
@@ -82,7 +82,7 @@ final class LoadTable {
             List<NodeStatus> nodes,
             List<Placement> placements,
             CopyTable copies,
-            Map<String, Long> unaccountedBytesByNode) {
+            Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode) {
         return new LoadTable(nodes, placements, copies, unaccountedBytesByNode, false);
     }
 
@@ -94,6 +94,11 @@ final class LoadTable {
                 copies,
                 new UnaccountedBytesMeter().measureBytes(nodes, placements, copies, 0),
                 true);
+    }
+
+    /** See {@link UnaccountedBytesMeter.Result}. */
+    boolean isPinned(Placement placement, String nodeName) {
+        return unaccountedBytesByNode.getOrDefault(nodeName, UnaccountedBytesMeter.Result.NONE).pinnedGroupIds().contains(placement.groupId());
     }
 
     static boolean isCandidate(NodeStatus node) {
@@ -191,7 +196,7 @@ final class LoadTable {
     }
 
     double computeLoad(NodeStatus node, long addedBytes) {
-        long byteCount = getTotals(node.name()).assignedBytes + unaccountedBytesByNode.getOrDefault(node.name(), 0L);
+        long byteCount = getTotals(node.name()).assignedBytes + unaccountedBytesByNode.getOrDefault(node.name(), UnaccountedBytesMeter.Result.NONE).byteCount();
         return (byteCount + addedBytes) / (double) Math.max(1, node.capacityBytes());
     }
 

@@ -25,7 +25,7 @@ final class PlanningRound {
             List<Placement> placements,
             List<StorageReport> reports,
             List<WaitingCopy> waitingCopies,
-            Map<String, Long> unaccountedBytesByNode) {}
+            Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode) {}
 
     private final Set<String> overdueNodes;
     private final CopyTable copies;

@@ -79,7 +79,7 @@ final class Rebalancer implements ControllerListener {
         List<Placement> placements = caches.listPlacements();
         List<StorageReport> reports = reportReader.fetchReports(Duration.ZERO);
         List<WaitingCopy> waitingCopies = caches.collectWaitingCopies(placements);
-        Map<String, Long> unaccountedBytesByNode = unaccountedBytesMeter.measureBytes(
+        Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode = unaccountedBytesMeter.measureBytes(
                 nodes, placements, new CopyTable(placements, reports, waitingCopies), System.nanoTime());
         if (unaccountedBytesMeter.hasPendingCorrection()) {
             isPlanningDue = true;

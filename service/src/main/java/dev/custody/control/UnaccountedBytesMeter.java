@@ -1,5 +1,8 @@
 package dev.custody.control;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.UUID;
 import dev.custody.model.Placement;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +22,11 @@ final class UnaccountedBytesMeter {
     /** The fraction of a volume that may be the copies' logs and metadata, which move with them. */
     private static final double TOLERANCE_FRACTION = 0.05;
 
+    /** {@code pinnedGroupIds} arrived on the node while its estimate rose, so the bytes may be theirs, and would move with them. */
+    record Result(long byteCount, Set<UUID> pinnedGroupIds) {
+static final Result NONE = new Result(0, Set.of());
+}
+
     private record Bounds(NodeStatus node, long minBytes, long maxBytes) {}
 
     /** Every measurement since {@code sinceNanos} has required a correction of at least {@code correctionBytes}, with that sign. */
@@ -36,9 +44,15 @@ final class UnaccountedBytesMeter {
     }
 
     private Map<String, Estimate> estimatesByNode = Map.of();
+    private Map<String, Result> resultsByNode = Map.of();
+
+    /** The groups that each node had in sync when its estimate last needed no increase, and that had never left it. */
+    private final Map<String, Set<UUID>> settledIdsByNode = new HashMap<>();
+
+private final Map<String, Set<UUID>> departedIdsByNode = new HashMap<>();
 
     /** Returns the estimates of the live candidates that have reported, by name. A node's first measurement counts at once. */
-    Map<String, Long> measureBytes(
+    Map<String, Result> measureBytes(
             List<NodeStatus> nodes, List<Placement> placements, CopyTable copies, long nowNanos) {
         List<Bounds> allBounds = computeBounds(nodes, placements, copies);
         var minCommonBytes = computeCommonBytes(allBounds, Bounds::minBytes, NodeStatus::capacityBytes);
@@ -48,7 +62,9 @@ final class UnaccountedBytesMeter {
                 computeCommonBytes(allBounds, Bounds::maxBytes, node -> copies.countCopies(node.name())),
                 computeCommonBytes(allBounds, Bounds::maxBytes, node -> copies.sumStoredBytes(node.name())));
         Map<String, Estimate> estimates = new HashMap<>();
-        Map<String, Long> bytesByNode = new HashMap<>();
+        Map<String, Result> results = new HashMap<>();
+Map<String, Set<UUID>> inSyncIdsByNode = new HashMap<>();
+placements.forEach(placement -> placement.inSync().forEach(member -> inSyncIdsByNode.computeIfAbsent(member.name(), _ -> new HashSet<>()).add(placement.groupId())));
         for (Bounds bounds : allBounds) {
             NodeStatus node = bounds.node();
             long overheadBytes = overheads.stream()
@@ -62,10 +78,39 @@ final class UnaccountedBytesMeter {
                     .getOrDefault(node.name(), new Estimate(minBytes, 0, nowNanos))
                     .applyBounds(minBytes, maxBytes, nowNanos);
             estimates.put(node.name(), estimate);
-            bytesByNode.put(node.name(), estimate.byteCount());
+            results.put(node.name(), updateResult(node.name(), estimate.byteCount(), placements));
+// An arriving image widens the bounds, which can hide an increase.
+if (estimate.correctionBytes() <= 0 && bounds.minBytes() == bounds.maxBytes()) {
+recordSettledGroups(node.name(), inSyncIdsByNode.getOrDefault(node.name(), Set.of()));
+}
         }
         estimatesByNode = estimates;
-        return bytesByNode;
+        resultsByNode = results;
+        return results;
+    }
+
+    /** Every group in a cycle of moves returns to a node, so excluding those ends any cycle. */
+    private void recordSettledGroups(String nodeName, Set<UUID> inSyncIds) {
+        Set<UUID> departedIds = departedIdsByNode.computeIfAbsent(nodeName, _ -> new HashSet<>());
+        Set<UUID> settledIds = settledIdsByNode.computeIfAbsent(nodeName, _ -> new HashSet<>());
+        settledIds.stream().filter(id -> !inSyncIds.contains(id)).forEach(departedIds::add);
+        settledIds.addAll(inSyncIds);
+        settledIds.removeAll(departedIds);
+    }
+
+    private Result updateResult(String nodeName, long byteCount, List<Placement> placements) {
+        Result previous = resultsByNode.get(nodeName);
+        if (previous == null) {
+            return new Result(byteCount, Set.of());
+        }
+        Set<UUID> pinnedIds = new HashSet<>(previous.pinnedGroupIds());
+        if (byteCount > previous.byteCount()) {
+            Set<UUID> settledIds = settledIdsByNode.getOrDefault(nodeName, Set.of());
+            placements.stream()
+                    .filter(placement -> placement.replicas().contains(nodeName) && !settledIds.contains(placement.groupId()))
+                    .forEach(placement -> pinnedIds.add(placement.groupId()));
+        }
+        return new Result(byteCount, pinnedIds);
     }
 
     /** Returns whether an estimate will change although the measurements do not. */
@@ -74,6 +119,7 @@ final class UnaccountedBytesMeter {
     }
 
     void clearEstimates() {
+resultsByNode = Map.of();
         estimatesByNode = Map.of();
     }
 

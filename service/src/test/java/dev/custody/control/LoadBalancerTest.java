@@ -1,7 +1,9 @@
 package dev.custody.control;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import java.util.DoubleSummaryStatistics;
 import java.util.Random;
 import java.util.stream.DoubleStream;
@@ -102,6 +104,22 @@ class LoadBalancerTest {
 
             assertThat(region.runUntilStable()).as("seed=%d", seed).isLessThan(region.sumStoredBytes());
         }
+    }
+
+    @Test
+    void stopsMovingCopiesWithLargeUnreportedOverhead() {
+        assertAll(LongStream.range(0, 300).mapToObj(seed -> () -> {
+            var random = new Random(seed);
+            int nodeCount = random.nextInt(4, 10);
+            int groupCount = random.nextInt(5, 30);
+            double maxBytes = random.nextDouble(0.1, 1.0) * CAPACITY_BYTES * nodeCount / 3 / groupCount;
+            var region = new PlacementSimulation(
+                    nodeCount, random.nextInt(1, 6), CAPACITY_BYTES, random.doubles(groupCount, 0, maxBytes).toArray());
+            for (int index = random.nextInt(3); index >= 0; index--) {
+                region.setOverheadBytes("g" + index, random.nextLong(CAPACITY_BYTES / 20, CAPACITY_BYTES / 3));
+            }
+            assertThat(region.runUntilStable()).as("seed=%d", seed).isLessThan(2 * region.sumStoredBytes());
+        }));
     }
 
     private static void assertBalanced(PlacementSimulation region) {

@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import dev.custody.model.Names;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.NodeId;
@@ -30,6 +31,7 @@ final class PlacementSimulation {
     private final Map<UUID, Long> bytesByGroup = new HashMap<>();
     private final Map<String, Long> otherFileBytesByNode = new HashMap<>();
     private final Map<String, Long> temporaryBytesByNode = new HashMap<>();
+private final Map<UUID, Long> overheadBytesByGroup = new HashMap<>();
     private final UnaccountedBytesMeter meter = new UnaccountedBytesMeter();
     private final Random random = new Random(0);
     private final long capacityBytes;
@@ -100,7 +102,7 @@ final class PlacementSimulation {
             List<NodeStatus> nodes = listNodes(reports);
             List<Placement> placementList = List.copyOf(placements.values());
             nowNanos += ROUND_INTERVAL.toNanos();
-            Map<String, Long> unaccountedBytesByNode = meter.measureBytes(
+            Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode = meter.measureBytes(
                     nodes, placementList, new CopyTable(placementList, reports, List.of()), nowNanos);
             List<Placement> changes = ReplicaPlanner.planChanges(new PlanningRound.Input(
                     nodes, Set.of(), placementList, reports, List.of(), unaccountedBytesByNode));
@@ -132,6 +134,11 @@ final class PlacementSimulation {
 
     void setOtherFileBytes(String nodeName, long byteCount) {
         otherFileBytesByNode.put(nodeName, byteCount);
+    }
+
+    /** Each copy of the group uses {@code byteCount} more than it reports. */
+    void setOverheadBytes(String groupName, long byteCount) {
+        overheadBytesByGroup.put(Names.deriveGroupId(groupName), byteCount);
     }
 
     private void addTemporaryBytes(Placement previous) {
@@ -193,7 +200,7 @@ final class PlacementSimulation {
                         "",
                         capacityBytes,
                         capacityBytes
-                                - sumBytes(report)
+                                - sumBytes(report) - report.copies().stream().mapToLong(copy -> overheadBytesByGroup.getOrDefault(copy.groupId(), 0L)).sum()
                                 - otherFileBytesByNode.getOrDefault(
                                         report.node().name(), 0L)
                                 - temporaryBytesByNode.getOrDefault(

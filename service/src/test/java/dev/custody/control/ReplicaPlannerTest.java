@@ -683,7 +683,7 @@ class ReplicaPlannerTest {
                 .filter(node -> node.live() && !unreportedNodes.contains(node.name()))
                 .map(node -> createReport(node.name()))
                 .toList();
-        Map<String, Long> unaccountedBytesByNode = new UnaccountedBytesMeter()
+        Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode = new UnaccountedBytesMeter()
                 .measureBytes(nodeList, placementList, new CopyTable(placementList, reports, waitingCopies), 0);
         return ReplicaPlanner.planChanges(new PlanningRound.Input(
                 nodeList, overdueNodes, placementList, reports, waitingCopies, unaccountedBytesByNode));
