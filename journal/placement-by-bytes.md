@@ -52,9 +52,21 @@ Two alternatives were rejected without being built. Counting the bytes only belo
 refilled. Always using the lower bound hides each incoming copy from its target's load, so the target takes too many.
 
 A new controller accepts its first measurement, so one that starts while a large copy is being freed can make needless moves for 5 minutes. So can a
-deletion that takes longer than that. A copy whose own unreported overhead exceeds 5% of a volume is outside the argument, and could move every 5 minutes.
+deletion that takes longer than that.
 In 300 simulated regions of 4 to 9 nodes with other files, partial images and late deletions, all moves ended.
 This has not been measured on real volumes.
+
+A copy whose own unreported overhead exceeds 5% of a volume is outside the argument. So when a node's estimate rises, the groups that may have caused it
+are *pinned*: balancing moves other groups off that node. Drains and repairs ignore pins, and a new controller starts without any. The simulated regions
+have one to three groups with an overhead of 5 to 33% of a volume. Each row includes the earlier ones.
+
+| Pinned | Regions that never settle, or move over twice their bytes |
+|---|---|
+| Nothing | 203 of 300 |
+| The groups that arrived since the estimate last needed no increase, until it is 0 again | 2 of 300 |
+| The same, permanently | 1 of 300 |
+| A measurement during an arriving image does not count as needing no increase | 0 of 300, but 4 of 3,000 other seeds |
+| Also any group that has left the node and returned | 0 of 6,000, half of them new seeds |
 
 `redirectsWaitingDrainAndCancelsWaitingMove` gives its origin a volume that is half unaccounted bytes. It still requires the move to be
 cancelled, and now also that the replica then goes to the node that has space.
@@ -72,6 +84,8 @@ placed empty and get all their data at once. The planner's time is CPU time, on 
 | Furthest node from the mean, points | 4.3 | 3.8 | 5 |
 | Slowest round | 273 ms | 733 ms | 1 s |
 | A round without changes | 9 to 41 ms | 45 to 92 ms | |
+
+Six further seeds added the quarter without an earlier loss, and with the pins above: 0.98 to 0.99 at 64 nodes, and 0.99 at 160.
 
 The old planner took 0.5 s and 2.7 s a round.
 

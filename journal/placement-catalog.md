@@ -11,6 +11,43 @@ One list of 40,000 names of 63 characters is 2.7 MB, against ZooKeeper's 1 MiB r
 64 parents. A test that created 40,000 such groups with three nodes watching, and then loaded them in a fourth, took
 12.6 s in one JVM (one run). It now uses 20,000, which still exceeds the limit.
 
+## Reloading after an election
+
+An election disconnects every client, and each read every placement with a request of its own. `ZnodeReader` reads up to 256 in one, and also batches the
+reads that watch events cause while one is in flight.
+
+Measured with 10,000 znodes of 350 bytes, and 160 clients and 3 members in one JVM, without TLS, at a load average of about 20. The leader was closed three
+times in a row, first with the old build and then with the new one.
+
+| | One read a request | Batches |
+|---|---|---|
+| The last client has reconnected, s | 2.1, 1.5, 1.7 | 3.0, 1.5, 1.5 |
+| All caches are current, s; the target is 3 | 15.3, 18.9, 16.0 | 3.5, 2.2, 2.0 |
+| CPU time of clients and members, s | 153, 140, 154 | 14, 13, 12 |
+
+Every placement is still read, which is a calculated 700 MB in all, but that takes 0.5 to 0.7 s. The plan had been to read only the changed ones. None of these was built:
+
+| Option | Why not |
+|---|---|
+| A one-time watch on each placement, which ZooKeeper fires after a reconnection | The members would hold 1.6 million watches, and register them again at each election |
+| Each write also raises one of 1,024 marks | A writer that forgets its mark leaves caches outdated without an error. It could save at most those 0.7 s |
+| Ask the embedded member for the paths above a zxid | It needs more of ZooKeeper's internal classes, and an order between two connections |
+
+## `group apply` on many nodes
+
+Applying 4,000 groups took 67 s on 32 + 32 machines with 4 vCPUs, against a target of 20 s. That was **not reproduced**, and has not been measured again on such
+machines. These are single runs with 30,000 disks, on one machine with 32 cores, new JVMs, no TLS, and a load average of 90 to 220:
+
+| Nodes | Apply, s | Until all are protected, s | CPU during the apply: all nodes; the busiest, s |
+|---|---|---|---|
+| 3 + 3 | 8.5 | 12.8 | 73; 19 |
+| 12 + 12, one read a request | 18.7 | 29.8 | 276; 17 |
+| 12 + 12 | 15.7 | 27.1 | 232; 15 |
+
+The guess was that ZooKeeper dominates, since every node reads every write. Its threads took about a tenth of the CPU. What grows with the nodes is compilation
+(28 to 85 s) and the shards' time (29 to 100 s), probably because each JVM runs the same code cold. The busiest node's CPU does not grow, and reading found no
+serial round trip for each group. TLS handshakes, slow syncs and those machines' tunnels remain as suspects.
+
 ## Writes
 
 | Write | Form | Reason |

@@ -90,7 +90,8 @@ final class LoadBalancer {
 
     private boolean canMove(Placement placement, NodeStatus source, NodeStatus target) {
         return !round.isChanged(placement)
-                && !loads.isPinned(placement, source.name()) && LoadTable.canAddReplica(placement, target)
+                && !loads.isPinned(placement, source.name())
+                && LoadTable.canAddReplica(placement, target)
                 && isWorthMoving(source, target, loads.getCountedBytes(placement))
                 && round.compareRackSharing(placement, source.name(), target) <= 0
                 && loads.fitsCopy(placement, target)

@@ -98,7 +98,10 @@ final class LoadTable {
 
     /** See {@link UnaccountedBytesMeter.Result}. */
     boolean isPinned(Placement placement, String nodeName) {
-        return unaccountedBytesByNode.getOrDefault(nodeName, UnaccountedBytesMeter.Result.NONE).pinnedGroupIds().contains(placement.groupId());
+        return unaccountedBytesByNode
+                .getOrDefault(nodeName, UnaccountedBytesMeter.Result.NONE)
+                .pinnedGroupIds()
+                .contains(placement.groupId());
     }
 
     static boolean isCandidate(NodeStatus node) {
@@ -196,7 +199,10 @@ final class LoadTable {
     }
 
     double computeLoad(NodeStatus node, long addedBytes) {
-        long byteCount = getTotals(node.name()).assignedBytes + unaccountedBytesByNode.getOrDefault(node.name(), UnaccountedBytesMeter.Result.NONE).byteCount();
+        long byteCount = getTotals(node.name()).assignedBytes
+                + unaccountedBytesByNode
+                        .getOrDefault(node.name(), UnaccountedBytesMeter.Result.NONE)
+                        .byteCount();
         return (byteCount + addedBytes) / (double) Math.max(1, node.capacityBytes());
     }
 

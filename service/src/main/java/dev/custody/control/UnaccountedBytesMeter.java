@@ -1,13 +1,13 @@
 package dev.custody.control;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.UUID;
 import dev.custody.model.Placement;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.ToLongFunction;
 
 /**
@@ -24,8 +24,8 @@ final class UnaccountedBytesMeter {
 
     /** {@code pinnedGroupIds} arrived on the node while its estimate rose, so the bytes may be theirs, and would move with them. */
     record Result(long byteCount, Set<UUID> pinnedGroupIds) {
-static final Result NONE = new Result(0, Set.of());
-}
+        static final Result NONE = new Result(0, Set.of());
+    }
 
     private record Bounds(NodeStatus node, long minBytes, long maxBytes) {}
 
@@ -49,7 +49,7 @@ static final Result NONE = new Result(0, Set.of());
     /** The groups that each node had in sync when its estimate last needed no increase, and that had never left it. */
     private final Map<String, Set<UUID>> settledIdsByNode = new HashMap<>();
 
-private final Map<String, Set<UUID>> departedIdsByNode = new HashMap<>();
+    private final Map<String, Set<UUID>> departedIdsByNode = new HashMap<>();
 
     /** Returns the estimates of the live candidates that have reported, by name. A node's first measurement counts at once. */
     Map<String, Result> measureBytes(
@@ -63,8 +63,12 @@ private final Map<String, Set<UUID>> departedIdsByNode = new HashMap<>();
                 computeCommonBytes(allBounds, Bounds::maxBytes, node -> copies.sumStoredBytes(node.name())));
         Map<String, Estimate> estimates = new HashMap<>();
         Map<String, Result> results = new HashMap<>();
-Map<String, Set<UUID>> inSyncIdsByNode = new HashMap<>();
-placements.forEach(placement -> placement.inSync().forEach(member -> inSyncIdsByNode.computeIfAbsent(member.name(), _ -> new HashSet<>()).add(placement.groupId())));
+        Map<String, Set<UUID>> inSyncIdsByNode = new HashMap<>();
+        placements.forEach(placement -> placement
+                .inSync()
+                .forEach(member -> inSyncIdsByNode
+                        .computeIfAbsent(member.name(), _ -> new HashSet<>())
+                        .add(placement.groupId())));
         for (Bounds bounds : allBounds) {
             NodeStatus node = bounds.node();
             long overheadBytes = overheads.stream()
@@ -79,10 +83,10 @@ placements.forEach(placement -> placement.inSync().forEach(member -> inSyncIdsBy
                     .applyBounds(minBytes, maxBytes, nowNanos);
             estimates.put(node.name(), estimate);
             results.put(node.name(), updateResult(node.name(), estimate.byteCount(), placements));
-// An arriving image widens the bounds, which can hide an increase.
-if (estimate.correctionBytes() <= 0 && bounds.minBytes() == bounds.maxBytes()) {
-recordSettledGroups(node.name(), inSyncIdsByNode.getOrDefault(node.name(), Set.of()));
-}
+            // An arriving image widens the bounds, which can hide an increase.
+            if (estimate.correctionBytes() <= 0 && bounds.minBytes() == bounds.maxBytes()) {
+                recordSettledGroups(node.name(), inSyncIdsByNode.getOrDefault(node.name(), Set.of()));
+            }
         }
         estimatesByNode = estimates;
         resultsByNode = results;
@@ -107,7 +111,8 @@ recordSettledGroups(node.name(), inSyncIdsByNode.getOrDefault(node.name(), Set.o
         if (byteCount > previous.byteCount()) {
             Set<UUID> settledIds = settledIdsByNode.getOrDefault(nodeName, Set.of());
             placements.stream()
-                    .filter(placement -> placement.replicas().contains(nodeName) && !settledIds.contains(placement.groupId()))
+                    .filter(placement ->
+                            placement.replicas().contains(nodeName) && !settledIds.contains(placement.groupId()))
                     .forEach(placement -> pinnedIds.add(placement.groupId()));
         }
         return new Result(byteCount, pinnedIds);
@@ -119,7 +124,7 @@ recordSettledGroups(node.name(), inSyncIdsByNode.getOrDefault(node.name(), Set.o
     }
 
     void clearEstimates() {
-resultsByNode = Map.of();
+        resultsByNode = Map.of();
         estimatesByNode = Map.of();
     }
 

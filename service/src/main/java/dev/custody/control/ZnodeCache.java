@@ -1,6 +1,7 @@
 package dev.custody.control;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -13,10 +14,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.utils.ZKPaths;
-import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
@@ -85,8 +86,8 @@ final class ZnodeCache<T> {
             return;
         }
         CompletableFuture<Void> newLoad = new CompletableFuture<>();
-var newReader = new ZnodeReader(handle, this::applyResult, code -> checkCode(code, newLoad));
-reader = newReader;
+        var newReader = new ZnodeReader(handle, this::applyResult, code -> checkCode(code, newLoad));
+        reader = newReader;
         load = newLoad;
         handle.addWatch(
                 rootPath, watcher, AddWatchMode.PERSISTENT_RECURSIVE, (code, _, _) -> checkCode(code, newLoad), null);
@@ -126,7 +127,7 @@ reader = newReader;
                 rootPath,
                 (syncCode, _, _) -> {
                     checkCode(syncCode, result);
-requireNonNull(reader).sendQueuedReads();
+                    requireNonNull(reader).sendQueuedReads();
                     handle.exists(
                             rootPath,
                             false,

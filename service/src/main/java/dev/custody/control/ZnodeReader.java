@@ -1,16 +1,16 @@
 package dev.custody.control;
 
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.apache.zookeeper.ZooKeeper;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
 
 /** Reads znodes in batches, because a request costs far more than a value. Thread-safe. See journal/placement-catalog.md. */
 final class ZnodeReader {
@@ -23,7 +23,10 @@ final class ZnodeReader {
     private int inFlightBatchCount;
 
     /** {@code resultListener} gets null for an absent znode, and {@code failureListener} ZooKeeper's code. */
-    ZnodeReader(ZooKeeper handle, BiConsumer<String, OpResult.@Nullable GetDataResult> resultListener, IntConsumer failureListener) {
+    ZnodeReader(
+            ZooKeeper handle,
+            BiConsumer<String, OpResult.@Nullable GetDataResult> resultListener,
+            IntConsumer failureListener) {
         this.handle = handle;
         this.resultListener = resultListener;
         this.failureListener = failureListener;
@@ -46,10 +49,13 @@ final class ZnodeReader {
     synchronized void readPaths(List<String> paths) {
         paths.stream().gather(Gatherers.windowFixed(MAX_BATCH_PATH_COUNT)).forEach(batch -> {
             inFlightBatchCount++;
-            handle.multi(batch.stream().map(Op::getData).toList(), (code, _, _, results) -> {
-                deliverResults(batch, code, results);
-                finishBatch();
-            }, null);
+            handle.multi(
+                    batch.stream().map(Op::getData).toList(),
+                    (code, _, _, results) -> {
+                        deliverResults(batch, code, results);
+                        finishBatch();
+                    },
+                    null);
         });
     }
 
@@ -62,7 +68,8 @@ final class ZnodeReader {
         for (int index = 0; index < paths.size(); index++) {
             switch (results.get(index)) {
                 case OpResult.GetDataResult value -> resultListener.accept(paths.get(index), value);
-                case OpResult.ErrorResult error when error.getErr() == Code.NONODE.intValue() -> resultListener.accept(paths.get(index), null);
+                case OpResult.ErrorResult error
+                when error.getErr() == Code.NONODE.intValue() -> resultListener.accept(paths.get(index), null);
                 default -> failureListener.accept(code);
             }
         }

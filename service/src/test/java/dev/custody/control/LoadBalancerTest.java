@@ -1,12 +1,12 @@
 package dev.custody.control;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.junit.jupiter.api.Assertions.assertAll;
+
 import java.util.DoubleSummaryStatistics;
 import java.util.Random;
 import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,7 +114,10 @@ class LoadBalancerTest {
             int groupCount = random.nextInt(5, 30);
             double maxBytes = random.nextDouble(0.1, 1.0) * CAPACITY_BYTES * nodeCount / 3 / groupCount;
             var region = new PlacementSimulation(
-                    nodeCount, random.nextInt(1, 6), CAPACITY_BYTES, random.doubles(groupCount, 0, maxBytes).toArray());
+                    nodeCount,
+                    random.nextInt(1, 6),
+                    CAPACITY_BYTES,
+                    random.doubles(groupCount, 0, maxBytes).toArray());
             for (int index = random.nextInt(3); index >= 0; index--) {
                 region.setOverheadBytes("g" + index, random.nextLong(CAPACITY_BYTES / 20, CAPACITY_BYTES / 3));
             }

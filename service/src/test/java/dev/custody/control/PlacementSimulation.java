@@ -1,8 +1,8 @@
 package dev.custody.control;
 
-import dev.custody.model.Names;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.StoredCopy;
@@ -31,7 +31,7 @@ final class PlacementSimulation {
     private final Map<UUID, Long> bytesByGroup = new HashMap<>();
     private final Map<String, Long> otherFileBytesByNode = new HashMap<>();
     private final Map<String, Long> temporaryBytesByNode = new HashMap<>();
-private final Map<UUID, Long> overheadBytesByGroup = new HashMap<>();
+    private final Map<UUID, Long> overheadBytesByGroup = new HashMap<>();
     private final UnaccountedBytesMeter meter = new UnaccountedBytesMeter();
     private final Random random = new Random(0);
     private final long capacityBytes;
@@ -200,7 +200,10 @@ private final Map<UUID, Long> overheadBytesByGroup = new HashMap<>();
                         "",
                         capacityBytes,
                         capacityBytes
-                                - sumBytes(report) - report.copies().stream().mapToLong(copy -> overheadBytesByGroup.getOrDefault(copy.groupId(), 0L)).sum()
+                                - sumBytes(report)
+                                - report.copies().stream()
+                                        .mapToLong(copy -> overheadBytesByGroup.getOrDefault(copy.groupId(), 0L))
+                                        .sum()
                                 - otherFileBytesByNode.getOrDefault(
                                         report.node().name(), 0L)
                                 - temporaryBytesByNode.getOrDefault(

@@ -48,7 +48,8 @@ class UnaccountedBytesMeterTest {
                         placements,
                         new CopyTable(placements, reports, List.of()),
                         Duration.ofMinutes(minute).toNanos())
-                .get("target").byteCount();
+                .get("target")
+                .byteCount();
     }
 
     private static NodeStatus createNode(String name, long usedBytes) {
