@@ -27,6 +27,8 @@ testPage('refuses to migrate a process, and restarts it on another node', 'group
 
   await page.getByRole('row', { name: /order-entry north-2 Running Restart on north-2/ }).scrollIntoViewIfNeeded();
   await saveScreenshots(page, 'servers');
+  await page.getByRole('button', { name: 'Logs' }).click();
+  await page.getByRole('dialog').locator('pre').waitFor();
 });
 
 testPage('declares and cancels a handover', 'groups?id=billing', async (page) => {

@@ -201,6 +201,11 @@ export class RegionClient {
     return this.#sendChange(`/groups/${encodeURIComponent(group)}/servers/${encodeURIComponent(server)}`, request);
   }
 
+  /** @param {string} group @param {string} server @returns {Promise<Schema<'ServerLogs'>>} */
+  readServerLogs(group, server) {
+    return this.#callApi(`/groups/${encodeURIComponent(group)}/servers/${encodeURIComponent(server)}/logs`, {});
+  }
+
   /** @param {string} collection @param {string} id */
   #findItem(collection, id, suffix = '') {
     return this.#findResource(`/${collection}/${encodeURIComponent(id)}${suffix}`);

@@ -69,3 +69,22 @@ export function ServerDialog({ session, server, action, label, onClose }) {
     ),
   );
 }
+
+/** @param {{session: import('../api/session.js').Session, server: ServerChange['server'], onClose: () => void}} props */
+export function ServerLogsDialog({ session, server: { region, group, name }, onClose }) {
+  const dialog = useRef(/** @type {HTMLDialogElement | null} */ (null));
+  useLayoutEffect(() => dialog.current?.showModal(), []);
+  const { data, error } = useQuery(name, () => getClient(session, region).readServerLogs(group, name));
+  return h(
+    'dialog',
+    { ref: dialog, 'aria-labelledby': 'dialog-title', onClose },
+    h('h2', { id: 'dialog-title' }, `Logs: ${group}/${name}`),
+    data && h('pre', { class: 'log', tabindex: 0 }, data.output || 'The server has written no output.'),
+    data?.serial_console && [
+      h('h3', null, 'Serial console'),
+      h('pre', { class: 'log', tabindex: 0 }, data.serial_console),
+    ],
+    h(ErrorNotice, { title: 'The logs could not be read.', error }),
+    h('div', { class: 'toolbar end' }, h('button', { onClick: () => dialog.current?.close() }, 'Close')),
+  );
+}

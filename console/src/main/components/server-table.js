@@ -2,7 +2,7 @@ import { Fragment, h } from 'preact';
 import { useState } from 'preact/hooks';
 import { useRegionPolls } from '../api/hooks.js';
 import { formatEnum, NO_VALUE } from '../model/format.js';
-import { ServerDialog } from './server-dialog.js';
+import { ServerDialog, ServerLogsDialog } from './server-dialog.js';
 import { renderTable } from './table.js';
 
 /** @type {Record<Schema<'HandoverStatus.Kind'>, string>} */
@@ -15,16 +15,19 @@ const HANDOVER_PREFIXES = { external: 'Handover to', live: 'Migration to', resta
 export function ServerTable({ session, group }) {
   const polls = useRegionPolls(session, (client) => client.findServers(group));
   const [change, setChange] = useState(/** @type {import('./server-dialog.js').ServerChange | null} */ (null));
+  const [logServer, setLogServer] = useState(/** @type {(typeof rows)[number] | null} */ (null));
   const rows = polls.flatMap(({ region, data, isCurrent }) =>
     data && isCurrent ? data.servers.map((server) => ({ ...server, region })) : [],
   );
 
   /** @param {(typeof rows)[number]} server */
-  const renderButtons = (server) =>
-    listActions(server).map(([action, label]) => [
+  const renderButtons = (server) => [
+    ...listActions(server).map(([action, label]) => [
       h('button', { onClick: () => setChange({ server, action, label }) }, `${label}…`),
       ' ',
-    ]);
+    ]),
+    server.driver && h('button', { onClick: () => setLogServer(server) }, 'Logs'),
+  ];
 
   return h(
     Fragment,
@@ -49,6 +52,7 @@ export function ServerTable({ session, group }) {
         ...(session.isOperator ? [{ title: 'Actions', getValue: () => '', renderCell: renderButtons }] : []),
       ],
     }),
+    logServer && h(ServerLogsDialog, { session, server: logServer, onClose: () => setLogServer(null) }),
     change && h(ServerDialog, { session, ...change, onClose: () => setChange(null) }),
   );
 }

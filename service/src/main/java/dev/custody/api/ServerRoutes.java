@@ -1,5 +1,7 @@
 package dev.custody.api;
 
+import dev.custody.security.Role;
+import dev.custody.model.ServerLogs;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ServerChangeRequest;
 import dev.custody.api.model.ServerChangeView;
@@ -23,13 +25,14 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
     List<Route> listRoutes() {
         return List.of(
                 Route.createGet("/v1/servers", this::listServers, "group"),
+                Route.createQuery("/v1/groups/{name}/servers/{server}/logs", Role.OPERATOR, this::readLogs),
                 Route.createChange("/v1/groups/{name}/servers/{server}", "change_server", this::changeServer, DRY_RUN));
     }
 
     private ServerList listServers(ApiCall call) {
         String groupName = call.findQueryParameter("group");
         List<String> groupNames = groupName == null
-                ? region.listPlacements().stream()
+                ? CallerScope.listPlacements(region).stream()
                         .map(Placement::groupName)
                         .sorted()
                         .toList()
@@ -49,11 +52,8 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
     private ServerChangeView changeServer(ApiCall call) {
         boolean dryRun = call.getFlag(DRY_RUN);
         ServerChangeRequest request = readRequest(call);
-        String groupName = finder.findGroup(call.getPathParameter("name"), GroupCalls.COMMAND_TIMEOUT)
-                .placement()
-                .groupName();
-        String serverName =
-                ApiException.validateInput(() -> Names.checkName("server", call.getPathParameter("server")));
+        String groupName = findGroupName(call);
+String serverName = getServerName(call);
         long readLogIndex = readServers(groupName).logIndex();
         call.beginChange(ChangeScope.createForServer(groupName, serverName));
         var change = new GroupRequest.ChangeServer(
@@ -68,6 +68,30 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
                 .findFirst()
                 .orElseThrow(() -> ApiException.createUnavailable(groupName));
         return new ServerChangeView(dryRun, server);
+    }
+
+    /** A viewer is refused, because a server's output can reveal its data. */
+    private ServerLogs readLogs(ApiCall call) {
+        String groupName = findGroupName(call);
+        String serverName = getServerName(call);
+        ServerLogs logs = calls.callGroup(groupName, new GroupRequest.ReadServerLogs(serverName), GroupCalls.COMMAND_TIMEOUT).logs();
+        if (logs != null) {
+            return logs;
+        }
+        String cause = readServers(groupName).servers().stream()
+                .filter(server -> server.name().equals(serverName) && server.host() != null)
+                .findFirst()
+                .map(server -> "node %s did not supply its logs".formatted(server.host()))
+                .orElse("region %s manages no such server".formatted(region.getName()));
+        throw new ApiException(ApiError.Code.REFUSED, "server %s/%s: %s".formatted(groupName, serverName, cause));
+    }
+
+    private String findGroupName(ApiCall call) {
+        return finder.findGroup(call.getPathParameter("name"), GroupCalls.COMMAND_TIMEOUT).placement().groupName();
+    }
+
+    private static String getServerName(ApiCall call) {
+        return ApiException.validateInput(() -> Names.checkName("server", call.getPathParameter("server")));
     }
 
     private static ServerChangeRequest readRequest(ApiCall call) {

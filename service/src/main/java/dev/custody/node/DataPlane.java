@@ -1,5 +1,6 @@
 package dev.custody.node;
 
+import java.util.function.Supplier;
 import dev.custody.control.CopySurveyor;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
@@ -80,7 +81,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
     /** Binds the node and link ports, and starts to recover the stores in the background. */
     DataPlane(
             NodeConfiguration configuration,
-            LongSupplier linkBytesPerSecond,
+            Supplier<ReloadedSettings> settings,
             NodeSecurity security,
             NodeId nodeId,
             DataDirectory directory,
@@ -91,7 +92,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         this.directory = directory;
         this.fatalHandler = fatalHandler;
         loops = new ShardLoops(fatalHandler);
-        linkCoordinator = new LinkCoordinator(loops.createLoop("link"), linkBytesPerSecond);
+        linkCoordinator = new LinkCoordinator(loops.createLoop("link"), () -> settings.get().linkBytesPerSecond());
         Duration scrubInterval = Units.parseDuration(configuration.scrubInterval());
         WriteActivity writeActivity = new WriteActivity();
         stores = IntStream.range(0, Shards.COUNT)
@@ -125,7 +126,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                                 configuration.formatAdvertisedAddress(configuration.nbdPort()),
                                 configuration.tlsDirectory())
                         .toString(),
-                createProcessDefinitions());
+                () -> settings.get().drivers());
     }
 
     /** Blocks until the shards run and the NBD server listens. {@code region} must be connected. */
@@ -246,11 +247,6 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                         shard.getLocalClients()));
     }
 
-    private Map<String, ProcessDefinition> createProcessDefinitions() {
-        Map<String, ProcessDefinition> definitions = new HashMap<>();
-        configuration.drivers().forEach((name, driver) -> definitions.put(name, driver.toDefinition()));
-        return definitions;
-    }
 
     private InetSocketAddress getBindAddress(int port) {
         return new InetSocketAddress(configuration.bindHost(), port);

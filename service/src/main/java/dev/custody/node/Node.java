@@ -1,5 +1,6 @@
 package dev.custody.node;
 
+import java.util.function.Supplier;
 import dev.custody.api.ApiServer;
 import dev.custody.api.JobWarmUp;
 import dev.custody.config.ProductVersion;
@@ -69,7 +70,7 @@ public final class Node {
         HostChecks.checkHost();
         var reloader = new FileReloader();
         NodeSecurity security = NodeSecurity.readFiles(configuration, reloader);
-        LongSupplier linkBytesPerSecond = watchLinkRate(configurationFile, reloader);
+        Supplier<ReloadedSettings> settings = reloader.watchFile(configurationFile, ReloadedSettings::loadFile);
         new Worker("file-reloader", Node::haltProcess).scheduleRepeatedly(FileReloader.INTERVAL, reloader::reloadFiles);
         DataDirectory directory =
                 DataDirectory.open(configuration.dataDirectory(), configuration.name(), configuration.region());
@@ -97,11 +98,11 @@ public final class Node {
                 directory::findRegionId,
                 Node::haltProcess);
         DataPlane dataPlane =
-                new DataPlane(configuration, linkBytesPerSecond, security, nodeId, directory, Node::haltProcess);
+                new DataPlane(configuration, settings, security, nodeId, directory, Node::haltProcess);
         ZooKeeperRegion region = new ZooKeeperRegion(
                 configuration.region(),
                 new MemberSelector(ensemble, nodeId.name()),
-                () -> createRegistration(configuration, directory),
+                () -> createRegistration(configuration, settings.get(), directory),
                 directory::getAvailableBytes,
                 Node::haltProcess);
         JobStore jobStore = new ZooKeeperJobStore(region.getCurator());
@@ -174,13 +175,6 @@ public final class Node {
         NodeSecurity.readFiles(configuration, new FileReloader());
     }
 
-    /** {@code link_rate} is the only key that takes effect without a restart. */
-    private static LongSupplier watchLinkRate(Path configurationFile, FileReloader reloader) {
-        return reloader.watchFile(
-                configurationFile,
-                file -> Units.parseBitsPerSecond(NodeConfiguration.load(file).linkRate()) / Byte.SIZE)::get;
-    }
-
     /** Blocks while the file system is too full for the node to run. */
     private static void maintainReserveFile(DataDirectory directory) throws InterruptedException {
         ReserveFile reserveFile = new ReserveFile(directory.getPath());
@@ -190,7 +184,7 @@ public final class Node {
                 .scheduleRepeatedly(ReserveFile.UPDATE_INTERVAL, reserveFile::updateAllocation);
     }
 
-    private static NodeRegistration createRegistration(NodeConfiguration configuration, DataDirectory directory) {
+    private static NodeRegistration createRegistration(NodeConfiguration configuration, ReloadedSettings settings, DataDirectory directory) {
         return new NodeRegistration(
                 configuration.name(),
                 configuration.rack(),
@@ -200,8 +194,8 @@ public final class Node {
                 configuration.formatAdvertisedAddress(configuration.nodePort()),
                 configuration.advertisedLinkAddress(),
                 directory.getCapacityBytes(),
-                configuration.drivers().keySet().stream().sorted().toList(),
-                configuration.listQemuDriverNames(),
+                settings.drivers().keySet().stream().sorted().toList(),
+                settings.listQemuDriverNames(),
                 ProductVersion.readVersion(),
                 FeatureLevels.SUPPORTED);
     }

@@ -86,14 +86,6 @@ public record NodeConfiguration(
         }
     }
 
-    List<String> listQemuDriverNames() {
-        return drivers.entrySet().stream()
-                .filter(entry -> entry.getValue().toDefinition().type() == DriverType.QEMU)
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
-    }
-
     /** Reads and validates a file. Relative paths in it start at the file's directory. */
     public static NodeConfiguration load(Path file) {
         NodeConfiguration configuration = YamlFiles.read(file, NodeConfiguration.class);

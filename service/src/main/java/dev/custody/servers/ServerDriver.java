@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,4 +45,6 @@ public interface ServerDriver extends MigrationDriver {
     void requestStop(ServerInstance instance) throws IOException;
 
     void killInstance(ServerInstance instance) throws IOException;
+
+    ServerLogs readLogs(String groupName, String serverName) throws IOException;
 }

@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners.Owner;
 import dev.custody.model.HandoverStatus.Phase;
@@ -13,7 +14,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The protocol between a group's primary and the hosts of its servers. Both messages state a complete state. */
+/** The protocol between a group's primary and the hosts of its servers. Directives and reports state a complete state. */
 public sealed interface ServerMessage extends Message {
     @Override
     default boolean isRelayable() {
@@ -152,4 +153,11 @@ public sealed interface ServerMessage extends Message {
             @Wire(9) Map<String, UUID> overdueInstanceIds,
             @Wire(10) List<MigrationReport> migrations)
             implements ServerMessage {}
+
+    @Wire(340)
+    record LogQuery(@Wire(1) long queryId, @Wire(2) String groupName, @Wire(3) String serverName) implements ServerMessage {}
+
+    /** {@code logs} is null if the host could not read them. */
+    @Wire(341)
+    record LogAnswer(@Wire(1) long queryId, @Wire(2) @Nullable ServerLogs logs) implements ServerMessage {}
 }

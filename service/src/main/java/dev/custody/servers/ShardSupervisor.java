@@ -1,5 +1,7 @@
 package dev.custody.servers;
 
+import org.jspecify.annotations.Nullable;
+import dev.custody.model.ServerLogs;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.primary.StopResult;
 import dev.custody.model.Names;
@@ -34,6 +36,7 @@ public final class ShardSupervisor implements ServerSupervisor {
     private final String region;
     private final int shardIndex;
     private final ServerDriver driver;
+    private final LogQueries logQueries;
     private final Supplier<List<RegionHosts.Host>> hosts;
     private final Map<UUID, PlanExecution> executions = new HashMap<>();
     private final Map<UUID, HostedGroup> hostedGroups = new LinkedHashMap<>();
@@ -55,6 +58,7 @@ public final class ShardSupervisor implements ServerSupervisor {
         this.shardIndex = shardIndex;
         this.driver = driver;
         this.hosts = hosts;
+        logQueries = new LogQueries(loop, network, driver);
     }
 
     /** Adopts this shard's running servers and starts to handle messages. Call it once, on the event loop. */
@@ -113,10 +117,17 @@ public final class ShardSupervisor implements ServerSupervisor {
         return execution == null ? List.of() : execution.listServersNotRunning();
     }
 
+    @Override
+    public void readLogs(String host, String groupName, String serverName, Consumer<@Nullable ServerLogs> callback) {
+        logQueries.readLogs(host, groupName, serverName, callback);
+    }
+
     private void handleMessage(NodeId sender, ServerMessage message) {
         switch (message) {
             case ServerDirective directive ->
                 getHostedGroup(directive.groupId(), directive.version()).applyDirective(sender.name(), directive);
+            case ServerMessage.LogQuery query -> logQueries.answerQuery(sender.name(), query);
+            case ServerMessage.LogAnswer answer -> logQueries.handleAnswer(answer);
             case ServerReport report -> {
                 PlanExecution execution = executions.get(report.groupId());
                 if (execution != null) {

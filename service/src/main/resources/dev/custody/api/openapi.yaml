@@ -400,6 +400,18 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/ServerChangeView'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{name}/servers/{server}/logs:
+    post:
+      operationId: readServerLogs
+      summary: Read the last 16 KiB of a managed server's output and serial console
+      parameters:
+        - $ref: '#/components/parameters/GroupName'
+        - $ref: '#/components/parameters/ServerName'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ServerLogs'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/{name}/rebuild:
     post:
       operationId: rebuildReplicas
@@ -1178,6 +1190,11 @@ components:
         host: {type: string}
         state: {$ref: '#/components/schemas/ServerCondition.State'}
         message: {type: string}
+    ServerLogs:
+      type: object
+      properties:
+        output: {type: string}
+        serial_console: {type: string}
     ServerList:
       type: object
       properties:

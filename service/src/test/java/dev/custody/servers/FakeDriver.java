@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.simulation.Scheduler;
@@ -114,5 +115,10 @@ final class FakeDriver implements ServerDriver {
         if (instances.remove(instance)) {
             events.add(cause + " " + instance.serverName());
         }
+    }
+
+    @Override
+    public ServerLogs readLogs(String groupName, String serverName) {
+        return new ServerLogs("", "");
     }
 }

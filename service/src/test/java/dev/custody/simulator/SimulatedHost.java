@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.gateway.ExportName;
 import dev.custody.model.Names;
 import dev.custody.model.ServerSpec;
@@ -182,5 +183,10 @@ final class SimulatedHost implements ServerDriver {
         if (transfers.containsKey(instance)) {
             transfers.remove(instance).abortTransfer();
         }
+    }
+
+    @Override
+    public ServerLogs readLogs(String groupName, String serverName) {
+        return new ServerLogs("", "");
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.primary.StopResult;
 import dev.custody.model.RegionHosts;
@@ -51,5 +52,10 @@ record SimulatedServers(EventLoop loop, Supplier<List<RegionHosts.Host>> hosts) 
     @Override
     public List<String> listRunningServers(UUID groupId) {
         return List.of();
+    }
+
+    @Override
+    public void readLogs(String host, String groupName, String serverName, Consumer<ServerLogs> callback) {
+        callback.accept(null);
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.AttachmentList;
@@ -170,6 +171,11 @@ public final class ApiClient {
     }
 
     /** A null {@code groupName} selects all groups. */
+    public ServerLogs readServerLogs(String groupName, String serverName) {
+        String path = "/v1/groups/%s/servers/%s/logs".formatted(Names.checkName("group", groupName), Names.checkName("server", serverName));
+        return sendRequest(path, Map.of(), ServerLogs.class);
+    }
+
     public ServerList listServers(@Nullable String groupName) {
         String query = groupName == null ? "" : "?group=" + Names.checkName("group", groupName);
         return sendRequest("/v1/servers" + query, null, ServerList.class);

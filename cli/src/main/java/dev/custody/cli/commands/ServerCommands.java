@@ -4,6 +4,6 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "server",
-        description = "List servers, and migrate or restart managed ones.",
-        subcommands = {ServerListCommand.class, ServerMigrateCommand.class, ServerRestartCommand.class})
+        description = "List servers, and migrate, restart or read the logs of managed ones.",
+        subcommands = {ServerListCommand.class, ServerLogsCommand.class, ServerMigrateCommand.class, ServerRestartCommand.class})
 final class ServerCommands {}

@@ -1,5 +1,7 @@
 package dev.custody.lab.acceptance;
 
+import dev.custody.model.ServerLogs;
+import java.util.List;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -21,7 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The libvirt hook, and the commands that move servers. */
+/** The libvirt hook, and the commands that move servers and read their logs. */
 class ServerMoveIT {
     private static final byte[] DATA = {1};
 
@@ -39,6 +41,7 @@ class ServerMoveIT {
 
         checkHook();
         checkDrain();
+        checkNewDriver();
     }
 
     private void checkHook() throws Exception {
@@ -70,6 +73,25 @@ class ServerMoveIT {
         assertThat(cluster.getLocalCluster().listManagedServers(NORTH))
                 .isNotEmpty()
                 .allMatch(process -> process.workingDirectory().toString().contains("north-1"));
+    }
+
+    private void checkNewDriver() throws IOException {
+        for (String nodeName : List.of("north-1", "south-1")) {
+            Path file = cluster.getLocalCluster().getLayout().getConfigurationFile(nodeName);
+            Files.writeString(file, Files.readString(file).replace(
+                    "drivers:\n", "drivers:\n  counter: {type: process, command: [sh, -c, 'seq 10000; exec sleep 600']}\n"));
+        }
+        Path groupFile = cluster.writeGroupFile("""
+                groups: [{name: billing, active_region: north, servers: [
+                  {name: app, driver: counter, hosts: {north: north-1, south: south-1}, disks: [{name: data, size: 1MiB}]}]}]
+                """);
+
+        Operator.awaitCondition("the nodes have reread their drivers")
+                .untilAsserted(() -> cluster.runCustody("group", "apply", "-f", groupFile.toString()).assertSuccess());
+
+        assertThat(cluster.runCustodyJson("server", "logs", "billing/app").required("output").asText())
+                .hasSize(ServerLogs.MAX_TAIL_BYTES)
+                .endsWith("9999\n10000\n");
     }
 
     private void runHook(String nodeName, String operation) throws Exception {

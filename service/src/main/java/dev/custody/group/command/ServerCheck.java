@@ -71,7 +71,7 @@ public record ServerCheck(RegionHosts region) {
                     RefusalReason.UNKNOWN_DRIVER,
                     server,
                     host.name(),
-                    "it has driver %s, and the node defines only %s. Next: correct driver or hosts, or add the driver to the node's configuration and restart the node"
+                    "it has driver %s, and the node defines only %s. Next: correct driver or hosts, or add the driver to the node's configuration"
                             .formatted(
                                     server.driver(),
                                     new TreeSet<>(host.driverTypes().keySet())));

@@ -1,5 +1,6 @@
 package dev.custody.group.primary;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.ServerSupervisor.Goal;
@@ -133,6 +134,16 @@ public final class ServerControl {
     public String getHost(ServerSpec server, GroupState state) {
         String region = context.getRegions().localRegion();
         return state.getHandovers().applyHost(server, region).chooseHost(region, context.getHomeNode());
+    }
+
+    /** Calls back with null if the server is not managed, or its host supplies no logs. */
+    public void readLogs(String serverName, Consumer<@Nullable ServerLogs> callback) {
+        listManagedServers().stream()
+                .filter(server -> server.name().equals(serverName))
+                .findFirst()
+                .ifPresentOrElse(
+                        server -> supervisor.readLogs(getHost(server, context.getCommitted()), context.getGroupName(), serverName, callback),
+                        () -> callback.accept(null));
     }
 
     public boolean hasManagedServers() {

@@ -1,5 +1,6 @@
 package dev.custody.group.primary;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.Handover;
 import dev.custody.group.state.ServerStops;
@@ -106,4 +107,7 @@ public interface ServerSupervisor {
 
     /** Lists the plan's servers that are not confirmed as running. */
     List<ServerCondition> listServersNotRunning(UUID groupId);
+
+    /** Calls back with null if {@code host} does not answer, or cannot read them. */
+    void readLogs(String host, String groupName, String serverName, Consumer<@Nullable ServerLogs> callback);
 }

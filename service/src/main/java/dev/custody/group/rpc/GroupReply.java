@@ -1,5 +1,6 @@
 package dev.custody.group.rpc;
 
+import dev.custody.model.ServerLogs;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
@@ -169,6 +170,9 @@ public sealed interface GroupReply {
     @Wire(340)
     record Servers(
             @Wire(1) List<ServerStatus> servers, @Wire(2) long logIndex) implements GroupReply {}
+
+    @Wire(342)
+    record Logs(@Wire(1) @Nullable ServerLogs logs) implements GroupReply {}
 
     /** {@code refusal} is null if the change was made, or would be. */
     @Wire(341)

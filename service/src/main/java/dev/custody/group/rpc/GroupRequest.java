@@ -265,6 +265,9 @@ public sealed interface GroupRequest<R extends GroupReply> {
     /** An NBD connection to the gateway of {@code nodeName}. */
     record Connection(@Wire(1) String nodeName, @Wire(2) long connectionId) {}
 
+    @Wire(342)
+    record ReadServerLogs(@Wire(1) String serverName) implements GroupRequest<GroupReply.Logs> {}
+
     @Wire(340)
     record ListServers() implements GroupRequest<GroupReply.Servers> {}
 

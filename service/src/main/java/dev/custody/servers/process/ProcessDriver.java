@@ -1,5 +1,7 @@
 package dev.custody.servers.process;
 
+import dev.custody.model.ServerLogs;
+import java.util.function.Supplier;
 import dev.custody.model.DriverType;
 import dev.custody.model.ServerSpec;
 import dev.custody.security.NbdUrls;
@@ -39,10 +41,10 @@ public final class ProcessDriver implements ServerDriver {
     private final GatewaySocket gatewaySocket;
     private final String region;
     private final String gatewayUrl;
-    private final Map<String, ProcessDefinition> definitions;
+    private final Supplier<Map<String, ProcessDefinition>> definitions;
     private final Map<UUID, ProcessRecord> records = new ConcurrentHashMap<>();
     private final List<ServerInstance> adoptedInstances = new ArrayList<>();
-    private final Map<String, Duration> adoptedStopGraces = new HashMap<>();
+    private final Map<String, Duration> lastStopGraces = new ConcurrentHashMap<>();
     private final Map<UUID, Long> adoptedMigrationIndexes = new HashMap<>();
     private final ProcessScanner scanner = new ProcessScanner();
 
@@ -56,12 +58,12 @@ public final class ProcessDriver implements ServerDriver {
     private final Map<UUID, Long> powerSignalNanos = new ConcurrentHashMap<>();
 
     private ProcessDriver(
-            Path dataDirectory, String region, String gatewayUrl, Map<String, ProcessDefinition> definitions) {
+            Path dataDirectory, String region, String gatewayUrl, Supplier<Map<String, ProcessDefinition>> definitions) {
         this.store = new ProcessRecordStore(dataDirectory);
         this.gatewaySocket = new GatewaySocket(dataDirectory);
         this.region = region;
         this.gatewayUrl = gatewayUrl;
-        this.definitions = Map.copyOf(definitions);
+        this.definitions = definitions;
     }
 
     /**
@@ -71,7 +73,7 @@ public final class ProcessDriver implements ServerDriver {
      * @param definitions by the driver name that group files use
      */
     public static ProcessDriver open(
-            Path dataDirectory, String region, String gatewayUrl, Map<String, ProcessDefinition> definitions)
+            Path dataDirectory, String region, String gatewayUrl, Supplier<Map<String, ProcessDefinition>> definitions)
             throws IOException {
         var driver = new ProcessDriver(dataDirectory, region, gatewayUrl, definitions);
         ProcessScan scan = ProcessScan.scanProcesses();
@@ -115,9 +117,7 @@ public final class ProcessDriver implements ServerDriver {
 
     /** Calls {@code bind} with the path of the gateway's Unix socket, if a new or adopted machine may need it. */
     public void bindGatewaySocket(Consumer<Path> bind) throws IOException {
-        boolean hasQemuDriver =
-                definitions.values().stream().anyMatch(definition -> definition.type() == DriverType.QEMU);
-        if ((hasQemuDriver && NbdUrls.findTlsDirectory(URI.create(gatewayUrl)) != null)
+        if (NbdUrls.findTlsDirectory(URI.create(gatewayUrl)) != null
                 || gatewaySocket.hasDirectory()) {
             gatewaySocket.bindSocket(bind);
         }
@@ -133,12 +133,12 @@ public final class ProcessDriver implements ServerDriver {
         return getRecord(instance).stopPhase() != null;
     }
 
-    /** An adopted server keeps its grace even if its driver is no longer defined. */
+    /** A running server keeps its grace even if its driver is no longer defined. */
     @Override
     public Duration getStopGrace(String driverName) {
-        ProcessDefinition definition = definitions.get(driverName);
+        ProcessDefinition definition = definitions.get().get(driverName);
         return definition == null
-                ? adoptedStopGraces.getOrDefault(driverName, DriverType.QEMU.getDefaultStopGrace())
+                ? lastStopGraces.getOrDefault(driverName, DriverType.QEMU.getDefaultStopGrace())
                 : definition.stopGrace();
     }
 
@@ -217,6 +217,7 @@ public final class ProcessDriver implements ServerDriver {
                 new QemuMigration(monitor).writeIndex(migrationIndex);
             }
         }
+        lastStopGraces.put(instance.driverName(), getStopGrace(instance.driverName()));
         long pid = builder.start().pid();
         records.put(instance.instanceId(), record);
         try {
@@ -281,8 +282,13 @@ public final class ProcessDriver implements ServerDriver {
         signalProcesses(listProcesses(instance), ProcessHandle::destroyForcibly);
     }
 
+    @Override
+    public ServerLogs readLogs(String groupName, String serverName) throws IOException {
+        return store.readLogs(groupName, serverName);
+    }
+
     private boolean hasQemuDefinition(ServerInstance instance) {
-        ProcessDefinition definition = definitions.get(instance.driverName());
+        ProcessDefinition definition = definitions.get().get(instance.driverName());
         return definition != null && definition.type() == DriverType.QEMU;
     }
 
@@ -318,7 +324,7 @@ public final class ProcessDriver implements ServerDriver {
             deleteRecord(record);
             return;
         }
-        adoptedStopGraces.put(
+        lastStopGraces.put(
                 record.instance().driverName(),
                 Duration.ofMillis(record.requireDriver().stopGraceMillis()));
         ProcessStatus oldest = processes.getFirst();
@@ -336,10 +342,10 @@ public final class ProcessDriver implements ServerDriver {
     }
 
     private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server, boolean isIncoming) {
-        ProcessDefinition definition = definitions.get(instance.driverName());
+        ProcessDefinition definition = definitions.get().get(instance.driverName());
         if (definition == null) {
             throw new IllegalArgumentException("driver=%s is not in this node's configuration, which defines %s"
-                    .formatted(instance.driverName(), new TreeSet<>(definitions.keySet())));
+                    .formatted(instance.driverName(), new TreeSet<>(definitions.get().keySet())));
         }
         List<String> command = new ArrayList<>(definition.command());
         if (definition.type() == DriverType.QEMU) {

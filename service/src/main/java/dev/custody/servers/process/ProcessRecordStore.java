@@ -1,5 +1,8 @@
 package dev.custody.servers.process;
 
+import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
+import dev.custody.model.ServerLogs;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
@@ -51,6 +54,21 @@ final class ProcessRecordStore {
 
     Path getWorkingDirectory(ServerInstance instance) {
         return rootDirectory.resolve(Names.checkName("group", instance.groupName()));
+    }
+
+    ServerLogs readLogs(String groupName, String serverName) throws IOException {
+        Path directory = rootDirectory.resolve(Names.checkName("group", groupName));
+        String baseName = Names.checkName("server", serverName);
+        return new ServerLogs(readTail(directory.resolve(baseName + ".log")), readTail(directory.resolve(baseName + ".console")));
+    }
+
+    private static String readTail(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            input.skipNBytes(Math.max(0, Files.size(file) - ServerLogs.MAX_TAIL_BYTES));
+            return new String(input.readNBytes(ServerLogs.MAX_TAIL_BYTES), StandardCharsets.UTF_8);
+        } catch (NoSuchFileException _) {
+            return "";
+        }
     }
 
     Path getLogFile(ServerInstance instance) {

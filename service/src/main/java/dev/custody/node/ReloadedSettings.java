@@ -1,0 +1,27 @@
+package dev.custody.node;
+
+import dev.custody.model.DriverType;
+import dev.custody.model.Units;
+import dev.custody.servers.process.ProcessDefinition;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The keys of a node's configuration that take effect without a restart. */
+record ReloadedSettings(long linkBytesPerSecond, Map<String, ProcessDefinition> drivers) {
+    static ReloadedSettings loadFile(Path configurationFile) {
+        NodeConfiguration configuration = NodeConfiguration.load(configurationFile);
+        Map<String, ProcessDefinition> drivers = new HashMap<>();
+        configuration.drivers().forEach((name, driver) -> drivers.put(name, driver.toDefinition()));
+        return new ReloadedSettings(Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE, Map.copyOf(drivers));
+    }
+
+    List<String> listQemuDriverNames() {
+        return drivers.entrySet().stream()
+                .filter(entry -> entry.getValue().type() == DriverType.QEMU)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+}
