@@ -1,7 +1,5 @@
 package dev.custody.api;
 
-import dev.custody.security.Role;
-import dev.custody.model.ServerLogs;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ServerChangeRequest;
 import dev.custody.api.model.ServerChangeView;
@@ -13,7 +11,9 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.ServerAction;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerStatus;
+import dev.custody.security.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,7 +53,7 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
         boolean dryRun = call.getFlag(DRY_RUN);
         ServerChangeRequest request = readRequest(call);
         String groupName = findGroupName(call);
-String serverName = getServerName(call);
+        String serverName = getServerName(call);
         long readLogIndex = readServers(groupName).logIndex();
         call.beginChange(ChangeScope.createForServer(groupName, serverName));
         var change = new GroupRequest.ChangeServer(
@@ -74,7 +74,9 @@ String serverName = getServerName(call);
     private ServerLogs readLogs(ApiCall call) {
         String groupName = findGroupName(call);
         String serverName = getServerName(call);
-        ServerLogs logs = calls.callGroup(groupName, new GroupRequest.ReadServerLogs(serverName), GroupCalls.COMMAND_TIMEOUT).logs();
+        ServerLogs logs = calls.callGroup(
+                        groupName, new GroupRequest.ReadServerLogs(serverName), GroupCalls.COMMAND_TIMEOUT)
+                .logs();
         if (logs != null) {
             return logs;
         }
@@ -87,7 +89,9 @@ String serverName = getServerName(call);
     }
 
     private String findGroupName(ApiCall call) {
-        return finder.findGroup(call.getPathParameter("name"), GroupCalls.COMMAND_TIMEOUT).placement().groupName();
+        return finder.findGroup(call.getPathParameter("name"), GroupCalls.COMMAND_TIMEOUT)
+                .placement()
+                .groupName();
     }
 
     private static String getServerName(ApiCall call) {

@@ -344,7 +344,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.RebuildReplicas rebuild -> ReplicaRebuild.rebuildReplicas(context, rebuild, respond);
             case GroupRequest.ListServers _ ->
                 log.runUnderLease(() -> respond.accept(new ServerChanges(context, servers).listServers()));
-            case GroupRequest.ReadServerLogs read -> servers.readLogs(read.serverName(), logs -> respond.accept(new GroupReply.Logs(logs)));
+            case GroupRequest.ReadServerLogs read ->
+                servers.readLogs(read.serverName(), logs -> respond.accept(new GroupReply.Logs(logs)));
             case GroupRequest.ChangeServer change -> new ServerChanges(context, servers).changeServer(change, respond);
             case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
             case GroupRequest.Release release -> commands.release(release, respond);

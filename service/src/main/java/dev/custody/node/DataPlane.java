@@ -1,6 +1,5 @@
 package dev.custody.node;
 
-import java.util.function.Supplier;
 import dev.custody.control.CopySurveyor;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
@@ -34,7 +33,6 @@ import dev.custody.runtime.ShardLoops;
 import dev.custody.security.NbdUrls;
 import dev.custody.security.NodeTls;
 import dev.custody.servers.ShardSupervisor;
-import dev.custody.servers.process.ProcessDefinition;
 import dev.custody.servers.process.ProcessDriver;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.engine.ShardDirectory;
@@ -46,13 +44,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +89,8 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         this.directory = directory;
         this.fatalHandler = fatalHandler;
         loops = new ShardLoops(fatalHandler);
-        linkCoordinator = new LinkCoordinator(loops.createLoop("link"), () -> settings.get().linkBytesPerSecond());
+        linkCoordinator = new LinkCoordinator(
+                loops.createLoop("link"), () -> settings.get().linkBytesPerSecond());
         Duration scrubInterval = Units.parseDuration(configuration.scrubInterval());
         WriteActivity writeActivity = new WriteActivity();
         stores = IntStream.range(0, Shards.COUNT)
@@ -246,7 +244,6 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                         catalog,
                         shard.getLocalClients()));
     }
-
 
     private InetSocketAddress getBindAddress(int port) {
         return new InetSocketAddress(configuration.bindHost(), port);

@@ -1,6 +1,5 @@
 package dev.custody.node;
 
-import java.util.function.Supplier;
 import dev.custody.api.ApiServer;
 import dev.custody.api.JobWarmUp;
 import dev.custody.config.ProductVersion;
@@ -33,7 +32,7 @@ import java.security.Security;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,8 +96,7 @@ public final class Node {
                 directory.getZooKeeperPath(),
                 directory::findRegionId,
                 Node::haltProcess);
-        DataPlane dataPlane =
-                new DataPlane(configuration, settings, security, nodeId, directory, Node::haltProcess);
+        DataPlane dataPlane = new DataPlane(configuration, settings, security, nodeId, directory, Node::haltProcess);
         ZooKeeperRegion region = new ZooKeeperRegion(
                 configuration.region(),
                 new MemberSelector(ensemble, nodeId.name()),
@@ -184,7 +182,8 @@ public final class Node {
                 .scheduleRepeatedly(ReserveFile.UPDATE_INTERVAL, reserveFile::updateAllocation);
     }
 
-    private static NodeRegistration createRegistration(NodeConfiguration configuration, ReloadedSettings settings, DataDirectory directory) {
+    private static NodeRegistration createRegistration(
+            NodeConfiguration configuration, ReloadedSettings settings, DataDirectory directory) {
         return new NodeRegistration(
                 configuration.name(),
                 configuration.rack(),

@@ -14,7 +14,8 @@ record ReloadedSettings(long linkBytesPerSecond, Map<String, ProcessDefinition> 
         NodeConfiguration configuration = NodeConfiguration.load(configurationFile);
         Map<String, ProcessDefinition> drivers = new HashMap<>();
         configuration.drivers().forEach((name, driver) -> drivers.put(name, driver.toDefinition()));
-        return new ReloadedSettings(Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE, Map.copyOf(drivers));
+        return new ReloadedSettings(
+                Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE, Map.copyOf(drivers));
     }
 
     List<String> listQemuDriverNames() {

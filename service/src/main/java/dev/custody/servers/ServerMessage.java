@@ -1,10 +1,10 @@
 package dev.custody.servers;
 
-import dev.custody.model.ServerLogs;
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
 import dev.custody.group.state.DiskOwners.Owner;
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Wire;
 import dev.custody.transport.Message;
@@ -155,9 +155,13 @@ public sealed interface ServerMessage extends Message {
             implements ServerMessage {}
 
     @Wire(340)
-    record LogQuery(@Wire(1) long queryId, @Wire(2) String groupName, @Wire(3) String serverName) implements ServerMessage {}
+    record LogQuery(
+            @Wire(1) long queryId,
+            @Wire(2) String groupName,
+            @Wire(3) String serverName) implements ServerMessage {}
 
     /** {@code logs} is null if the host could not read them. */
     @Wire(341)
-    record LogAnswer(@Wire(1) long queryId, @Wire(2) @Nullable ServerLogs logs) implements ServerMessage {}
+    record LogAnswer(
+            @Wire(1) long queryId, @Wire(2) @Nullable ServerLogs logs) implements ServerMessage {}
 }

@@ -1,13 +1,12 @@
 package dev.custody.servers;
 
-import org.jspecify.annotations.Nullable;
-import dev.custody.model.ServerLogs;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.primary.StopResult;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.Shards;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerMessage.ServerDirective;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's server supervision, in both roles: it executes the plans of the groups whose primary is this node, and

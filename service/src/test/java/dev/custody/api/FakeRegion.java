@@ -30,6 +30,7 @@ import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
+import dev.custody.model.ServerStatus;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.time.Duration;
@@ -160,6 +161,8 @@ final class FakeRegion implements Region, GroupClient {
         return switch (request) {
             case GroupRequest.GetStatus _, GroupRequest.GetQuickStatus _ -> createStatus(group);
             case GroupRequest.GetDetail detail -> createDetail(group, detail.afterBackupId());
+            case GroupRequest.ListServers _ ->
+                new GroupReply.Servers(List.of(new ServerStatus(group.spec.name(), "db", null, null, null, null)), 0);
             case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
             case GroupRequest.ApplySpec apply -> applySpec(group, apply);
             case GroupRequest.StandDown command -> {

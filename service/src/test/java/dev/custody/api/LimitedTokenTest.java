@@ -95,7 +95,7 @@ class LimitedTokenTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"/v1/groups", "/v1/status", "/v1/nodes", "/v1/attachments", "/v1/audit"})
+    @ValueSource(strings = {"/v1/groups", "/v1/status", "/v1/nodes", "/v1/servers", "/v1/attachments", "/v1/audit"})
     void anUnlimitedTokenSeesTheOtherTeamsGroup(String path) {
         api.authorization = unlimitedAuthorization;
 

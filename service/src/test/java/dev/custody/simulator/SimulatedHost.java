@@ -1,8 +1,8 @@
 package dev.custody.simulator;
 
-import dev.custody.model.ServerLogs;
 import dev.custody.gateway.ExportName;
 import dev.custody.model.Names;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Shards;
 import dev.custody.servers.ServerDriver;

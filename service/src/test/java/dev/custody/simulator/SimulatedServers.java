@@ -1,10 +1,10 @@
 package dev.custody.simulator;
 
-import dev.custody.model.ServerLogs;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.primary.StopResult;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;

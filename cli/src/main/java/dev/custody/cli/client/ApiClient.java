@@ -1,6 +1,5 @@
 package dev.custody.cli.client;
 
-import dev.custody.model.ServerLogs;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.AttachmentList;
@@ -30,6 +29,7 @@ import dev.custody.api.model.RegionView;
 import dev.custody.api.model.ServerList;
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
+import dev.custody.model.ServerLogs;
 import dev.custody.security.NbdUrls;
 import java.io.InputStream;
 import java.net.URI;
@@ -172,7 +172,8 @@ public final class ApiClient {
 
     /** A null {@code groupName} selects all groups. */
     public ServerLogs readServerLogs(String groupName, String serverName) {
-        String path = "/v1/groups/%s/servers/%s/logs".formatted(Names.checkName("group", groupName), Names.checkName("server", serverName));
+        String path = "/v1/groups/%s/servers/%s/logs"
+                .formatted(Names.checkName("group", groupName), Names.checkName("server", serverName));
         return sendRequest(path, Map.of(), ServerLogs.class);
     }
 

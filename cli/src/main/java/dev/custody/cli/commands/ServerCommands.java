@@ -5,5 +5,10 @@ import picocli.CommandLine.Command;
 @Command(
         name = "server",
         description = "List servers, and migrate, restart or read the logs of managed ones.",
-        subcommands = {ServerListCommand.class, ServerLogsCommand.class, ServerMigrateCommand.class, ServerRestartCommand.class})
+        subcommands = {
+            ServerListCommand.class,
+            ServerLogsCommand.class,
+            ServerMigrateCommand.class,
+            ServerRestartCommand.class
+        })
 final class ServerCommands {}

@@ -1,7 +1,5 @@
 package dev.custody.lab.acceptance;
 
-import dev.custody.model.ServerLogs;
-import java.util.List;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -13,12 +11,14 @@ import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.model.HandoverStatus.Phase;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -78,8 +78,12 @@ class ServerMoveIT {
     private void checkNewDriver() throws IOException {
         for (String nodeName : List.of("north-1", "south-1")) {
             Path file = cluster.getLocalCluster().getLayout().getConfigurationFile(nodeName);
-            Files.writeString(file, Files.readString(file).replace(
-                    "drivers:\n", "drivers:\n  counter: {type: process, command: [sh, -c, 'seq 10000; exec sleep 600']}\n"));
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replace(
+                                    "drivers:\n",
+                                    "drivers:\n  counter: {type: process, command: [sh, -c, 'seq 10000; exec sleep 600']}\n"));
         }
         Path groupFile = cluster.writeGroupFile("""
                 groups: [{name: billing, active_region: north, servers: [
@@ -87,9 +91,12 @@ class ServerMoveIT {
                 """);
 
         Operator.awaitCondition("the nodes have reread their drivers")
-                .untilAsserted(() -> cluster.runCustody("group", "apply", "-f", groupFile.toString()).assertSuccess());
+                .untilAsserted(() -> cluster.runCustody("group", "apply", "-f", groupFile.toString())
+                        .assertSuccess());
 
-        assertThat(cluster.runCustodyJson("server", "logs", "billing/app").required("output").asText())
+        assertThat(cluster.runCustodyJson("server", "logs", "billing/app")
+                        .required("output")
+                        .asText())
                 .hasSize(ServerLogs.MAX_TAIL_BYTES)
                 .endsWith("9999\n10000\n");
     }

@@ -1,6 +1,5 @@
 package dev.custody.group.primary;
 
-import dev.custody.model.ServerLogs;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.ServerSupervisor.Goal;
@@ -10,6 +9,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,7 +142,8 @@ public final class ServerControl {
                 .filter(server -> server.name().equals(serverName))
                 .findFirst()
                 .ifPresentOrElse(
-                        server -> supervisor.readLogs(getHost(server, context.getCommitted()), context.getGroupName(), serverName, callback),
+                        server -> supervisor.readLogs(
+                                getHost(server, context.getCommitted()), context.getGroupName(), serverName, callback),
                         () -> callback.accept(null));
     }
 

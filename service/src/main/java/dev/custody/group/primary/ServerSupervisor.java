@@ -1,11 +1,11 @@
 package dev.custody.group.primary;
 
-import dev.custody.model.ServerLogs;
 import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.Handover;
 import dev.custody.group.state.ServerStops;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.custody.group.rpc;
 
-import dev.custody.model.ServerLogs;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
@@ -16,6 +15,7 @@ import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerStatus;
 import dev.custody.model.Stall;
 import dev.custody.model.Stored;

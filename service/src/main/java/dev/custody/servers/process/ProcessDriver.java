@@ -1,8 +1,7 @@
 package dev.custody.servers.process;
 
-import dev.custody.model.ServerLogs;
-import java.util.function.Supplier;
 import dev.custody.model.DriverType;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.security.NbdUrls;
 import dev.custody.servers.ServerDriver;
@@ -23,6 +22,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +58,10 @@ public final class ProcessDriver implements ServerDriver {
     private final Map<UUID, Long> powerSignalNanos = new ConcurrentHashMap<>();
 
     private ProcessDriver(
-            Path dataDirectory, String region, String gatewayUrl, Supplier<Map<String, ProcessDefinition>> definitions) {
+            Path dataDirectory,
+            String region,
+            String gatewayUrl,
+            Supplier<Map<String, ProcessDefinition>> definitions) {
         this.store = new ProcessRecordStore(dataDirectory);
         this.gatewaySocket = new GatewaySocket(dataDirectory);
         this.region = region;
@@ -117,8 +120,7 @@ public final class ProcessDriver implements ServerDriver {
 
     /** Calls {@code bind} with the path of the gateway's Unix socket, if a new or adopted machine may need it. */
     public void bindGatewaySocket(Consumer<Path> bind) throws IOException {
-        if (NbdUrls.findTlsDirectory(URI.create(gatewayUrl)) != null
-                || gatewaySocket.hasDirectory()) {
+        if (NbdUrls.findTlsDirectory(URI.create(gatewayUrl)) != null || gatewaySocket.hasDirectory()) {
             gatewaySocket.bindSocket(bind);
         }
     }
@@ -345,7 +347,9 @@ public final class ProcessDriver implements ServerDriver {
         ProcessDefinition definition = definitions.get().get(instance.driverName());
         if (definition == null) {
             throw new IllegalArgumentException("driver=%s is not in this node's configuration, which defines %s"
-                    .formatted(instance.driverName(), new TreeSet<>(definitions.get().keySet())));
+                    .formatted(
+                            instance.driverName(),
+                            new TreeSet<>(definitions.get().keySet())));
         }
         List<String> command = new ArrayList<>(definition.command());
         if (definition.type() == DriverType.QEMU) {

@@ -1,16 +1,16 @@
 package dev.custody.servers.process;
 
-import java.nio.charset.StandardCharsets;
-import java.io.InputStream;
-import dev.custody.model.ServerLogs;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
 import dev.custody.model.Cbor;
 import dev.custody.model.Names;
+import dev.custody.model.ServerLogs;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -59,7 +59,8 @@ final class ProcessRecordStore {
     ServerLogs readLogs(String groupName, String serverName) throws IOException {
         Path directory = rootDirectory.resolve(Names.checkName("group", groupName));
         String baseName = Names.checkName("server", serverName);
-        return new ServerLogs(readTail(directory.resolve(baseName + ".log")), readTail(directory.resolve(baseName + ".console")));
+        return new ServerLogs(
+                readTail(directory.resolve(baseName + ".log")), readTail(directory.resolve(baseName + ".console")));
     }
 
     private static String readTail(Path file) throws IOException {
