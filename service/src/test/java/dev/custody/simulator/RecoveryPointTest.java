@@ -10,7 +10,10 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import org.junit.jupiter.api.Test;
 
 class RecoveryPointTest {
@@ -80,6 +83,36 @@ class RecoveryPointTest {
         fixture.pair.awaitMirrored(active, GROUP_NAME);
         standby.forceTakeover(GROUP_NAME);
         completeJob(active, JobAction.RESYNC, JobTarget.NONE);
+    }
+
+    @Test
+    void readsEachOfManyPointsWhileTheyAreFoldedAndRestored() {
+        int diskBytes = 6 << 20;
+        var pair = new PairFixture(2, diskBytes);
+        var disk = new ModelDisk(pair.north, GROUP_NAME, null, new byte[diskBytes]);
+        SequencedMap<String, ModelDisk> pointsById = new LinkedHashMap<>();
+        for (int index = 0; index < 100; index++) {
+            disk.writeRandomRanges(2);
+            String pointId = completeJob(pair.north, JobAction.CREATE_BACKUP, JobTarget.NONE)
+                    .backupId();
+            if (index % 16 == 8) {
+                pointsById.put(pointId, new ModelDisk(pair.north, GROUP_NAME, pointId, disk.copyContent()));
+            }
+            pair.scheduler.runFor(Duration.ofMillis(200));
+            pointsById.values().forEach(ModelDisk::checkRandomRange);
+        }
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        pointsById.values().forEach(ModelDisk::checkAll);
+
+        Map.Entry<String, ModelDisk> oldest = pointsById.firstEntry();
+        completeJob(pair.north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(oldest.getKey()));
+        pair.north.clearAttachments(GROUP_NAME);
+        var restored =
+                new ModelDisk(pair.north, GROUP_NAME, null, oldest.getValue().copyContent());
+        for (int round = 0; round < 5; round++) {
+            restored.writeRandomRanges(2);
+            restored.checkAll();
+        }
     }
 
     private String createPoint(Duration retention) {

@@ -20,6 +20,7 @@ import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.Memtable;
 import dev.custody.storage.layer.MergeScan;
+import dev.custody.storage.layer.RunDirectory;
 import dev.custody.storage.log.EntryLocation;
 import dev.custody.storage.log.RecordHeader;
 import java.util.HashMap;
@@ -213,8 +214,9 @@ final class DiskLayers implements Layers {
         if (content != null) {
             onContent.accept(content);
         } else {
-            MergeScan scan = captureScan(query);
-            group.submitRead(() -> readContent(context, scan, query), onContent, onDamage);
+            List<BlockSource> sources = captureSources(query).sources();
+            RunDirectory directory = tree.findDirectory(sources, context.indexCache());
+            group.submitRead(() -> readContent(context, sources, directory, query), onContent, onDamage);
         }
     }
 
@@ -299,15 +301,19 @@ final class DiskLayers implements Layers {
     /** Leaves damage too to the background read, which reports it. */
     private byte @Nullable [] readContentIfCached(Query query) {
         List<BlockSource> sources = tree.listSources(EMPTY, query.layerId());
-        MergeScan scan = new MergeScan(nonBlockingContext, sources, query.startAddress(), query.endAddress());
         try {
-            return readContent(nonBlockingContext, scan, query);
+            return readContent(nonBlockingContext, sources, tree.findDirectory(sources, context.indexCache()), query);
         } catch (CacheMissException | CorruptDataException _) {
             return null;
         }
     }
 
-    private static byte[] readContent(StorageContext readContext, MergeScan scan, Query query) {
+    private static byte[] readContent(
+            StorageContext readContext, List<BlockSource> sources, @Nullable RunDirectory directory, Query query) {
+        List<BlockSource> selected = directory == null
+                ? sources
+                : directory.selectSources(readContext, sources, query.startAddress(), query.endAddress());
+        var scan = new MergeScan(readContext, selected, query.startAddress(), query.endAddress());
         MergeScan.Step step = scan.advance(query.maxExtentCount(), query.maxBlockCount());
         return new BlockReader(readContext).readContent(step, query.layerId());
     }

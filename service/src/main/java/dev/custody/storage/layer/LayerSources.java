@@ -62,17 +62,21 @@ record LayerSources(Base base, Layer root, Layer trunkEnd, UnaryOperator<Memtabl
     private static List<Run> listUndoRuns(Layer ancestor, Layer layer) {
         List<Run> runs = new ArrayList<>();
         for (Layer current = layer; current != ancestor; current = requireNonNull(current.parent)) {
-            runs.addAll(current.undoRuns);
+            for (int index = 0; index < current.undoRuns.size(); index++) {
+                runs.add(current.undoRuns.get(index));
+            }
         }
         return runs;
     }
 
+    /** Each read calls this for up to thousands of layers, so it allocates no iterator. */
     private void addWrites(Layer layer, List<BlockSource> newestFirst) {
-        for (Memtable memtable : layer.memtables.reversed()) {
+        for (int index = layer.memtables.size() - 1; index >= 0; index--) {
+            Memtable memtable = layer.memtables.get(index);
             newestFirst.add(memtable == layer.writableMemtable ? captureWritable.apply(memtable) : memtable);
         }
-        for (Run run : layer.runs.reversed()) {
-            newestFirst.add(run);
+        for (int index = layer.runs.size() - 1; index >= 0; index--) {
+            newestFirst.add(layer.runs.get(index));
         }
     }
 

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaHeader.LayerLink;
+import dev.custody.storage.file.IndexCache;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +29,14 @@ public final class LayerTree {
 
     /** The base and the root's runs. {@code version} changes whenever the content of their merge may have. */
     public record RootContent(Base base, List<Run> runs, long version) {}
+
+    /** A tree with fewer layers, or a read with fewer sources, needs no {@link RunDirectory}. */
+    private static final int MIN_DIRECTORY_SOURCE_COUNT = 64;
+
+    /** A comparison reads three layers at once. */
+    private static final int MAX_DIRECTORY_COUNT = 4;
+
+    private final Deque<RunDirectory> directories = new ArrayDeque<>(0);
 
     /** Every parent precedes its children, so the root is first. */
     private final LinkedHashMap<Long, Layer> layers = new LinkedHashMap<>();
@@ -107,6 +118,23 @@ public final class LayerTree {
         return baseLayerId == Layers.EMPTY
                 ? sources.listContent(getLayer(layerId))
                 : sources.listChanges(getLayer(baseLayerId), getLayer(layerId));
+    }
+
+    /** Returns the directory for {@code sources}, a layer's content, or null if they are too few to need one. */
+    public @Nullable RunDirectory findDirectory(List<BlockSource> sources, IndexCache cache) {
+        if (Math.min(layers.size(), sources.size()) < MIN_DIRECTORY_SOURCE_COUNT) {
+            return null;
+        }
+        for (RunDirectory directory : directories) {
+            if (directory.hasRunsOf(sources)) {
+                return directory;
+            }
+        }
+        if (directories.size() == MAX_DIRECTORY_COUNT) {
+            directories.removeLast();
+        }
+        directories.addFirst(new RunDirectory(sources, cache));
+        return directories.getFirst();
     }
 
     /** Returns whether the fork is an ancestor of the layer, and the base descends from no layer between them. */
