@@ -10,6 +10,7 @@ import dev.custody.group.state.CommandCodec;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.PeerBranch;
+import dev.custody.group.state.StateCompression;
 import dev.custody.group.state.StateSize;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.SnapshotChain;
@@ -115,7 +116,7 @@ final class GroupReplica implements StateMachine {
     public byte[] encodeState() {
         byte[] encodedState = state.encode();
         recordSize(encodedState);
-        return encodedState;
+        return StateCompression.compressState(encodedState);
     }
 
     @Override

@@ -73,8 +73,13 @@ public record Backup(
             @Wire(3) @Stored("lineage") @Nullable PointLineage lineage) {}
 
     public Backup {
-        lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
-        holdRecord = Objects.requireNonNullElse(holdRecord, HoldRecord.NONE);
+        // A node decodes tens of thousands of labels, which then share these values.
+        group = group.intern();
+        region = region.intern();
+        operator = operator.intern();
+        spannedEpochs = List.copyOf(spannedEpochs);
+        lostRanges = lostRanges == null ? List.of() : List.copyOf(lostRanges);
+        holdRecord = holdRecord == null || holdRecord.equals(HoldRecord.NONE) ? HoldRecord.NONE : holdRecord;
     }
 
     public Backup(

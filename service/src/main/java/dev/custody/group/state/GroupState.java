@@ -135,7 +135,9 @@ public final class GroupState {
     private final RpoSuspension suspension = new RpoSuspension();
 
     public static GroupState decode(byte[] bytes) {
-        GroupState state = bytes.length == 0 ? new GroupState() : STATE_CODEC.decode(bytes, GroupState.class);
+        GroupState state = bytes.length == 0
+                ? new GroupState()
+                : STATE_CODEC.decode(StateCompression.decompressState(bytes), GroupState.class);
         if (state.formatVersion != FORMAT_VERSION) {
             throw new IllegalStateException(
                     "group state has formatVersion=%d, expected %d".formatted(state.formatVersion, FORMAT_VERSION));
