@@ -122,6 +122,7 @@ final class MessageFuzzTest {
                 List.of(
                         new MirrorMessage.PlainChunkRequest(id, id, 1),
                         new MirrorMessage.QueryReceipt(id),
+                        new ReplicationMessage.RepairDelay(id, range),
                         new GroupMessage.Call(
                                 id,
                                 1,

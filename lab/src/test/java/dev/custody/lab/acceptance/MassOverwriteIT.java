@@ -54,7 +54,7 @@ class MassOverwriteIT {
                 .contains("ambiguous_recovery_point");
         operator.resyncGroup(NORTH);
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
-        assertThat(cluster.runCustodyJson("group", "restore", "--all", at, "--in-place", "--yes")
+        assertThat(cluster.runCustodyJson("group", "restore", "orders", "idle", at, "--in-place", "--yes")
                         .findValuesAsText("group"))
                 .containsExactly("idle", "orders");
         assertRecovered(SOUTH, "orders");

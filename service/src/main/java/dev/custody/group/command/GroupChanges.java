@@ -84,7 +84,7 @@ public final class GroupChanges {
                     && mirror.isPeerReachable();
             String pointId = new PointSelection(context, target.at().timeMillis()).selectOrRefuse(run, isSideAmbiguous);
             if (pointId != null) {
-                runResolvedChange(run, target.withBackup(pointId), force);
+                runResolvedChange(run.withPresentEpochInDryRun(), target.withBackup(pointId), force);
             }
         }
     }

@@ -64,6 +64,16 @@ public record AttemptRun(
         return new AttemptRun(context, attempt, action, respond, () -> wait.accept(answerFromTable));
     }
 
+    /** Returns this attempt, whose dry run reports the present epoch, which the client then confirms. */
+    public AttemptRun withPresentEpochInDryRun() {
+        Consumer<GroupReply> respondWithEpoch = reply -> {
+            CommandResult result = ((GroupReply.Command) reply).result();
+            respond.accept(new GroupReply.Command(new CommandResult(
+                    result.outcome(), result.reason(), result.message(), getEpoch(), null, result.backupId())));
+        };
+        return attempt.dryRun() ? new AttemptRun(context, attempt, action, respondWithEpoch, answerFromTable) : this;
+    }
+
     /** Ends the attempt if {@code refusal} is not null, and returns whether it did. */
     public boolean refuseIfPresent(@Nullable Refusal refusal, @Nullable UUID peerTakeoverId) {
         if (refusal != null) {
