@@ -31,6 +31,9 @@ Only the chosen design was built. The others were rejected by reasoning.
 - Above 96 MiB, a connection first got one large request at a time. An independent, model-run review showed that three stalled groups then kept healthy ones at depth 1 for good, since nothing waited in the pool.
   The ported test had recorded those depths as expected. Five groups with requests of 1 MiB now reach 32, 32, 32, 21 and 14; in 0.3.0 they reached 32, 21, 14, 9 and 6.
 - Found by reading: a write that is offered again queues behind later offers, whose grants cannot be used before it. The gateway now withdraws those with it.
+- Found by reading, and confirmed by `SpillablePayloadTest`: a spilled write needed the shard's memory to be sent, and the writes that waited for it could hold all of that once the volume was full.
+  Reloads now have 32 MiB of their own, whose holders all have a file. Spilling into the volume's reserve was rejected, because trims and deletions need that to end the shortage.
+- A wrong guess: a paused gateway keeps its grants. It loses its route like a crashed one, and `FairShareTest` passed unchanged.
 
 ## Tests
 

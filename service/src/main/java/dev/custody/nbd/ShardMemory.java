@@ -51,11 +51,16 @@ final class ShardMemory {
 
     private final EventLoop loop;
     private final CreditPool shardPool;
+
+    /** For spilled data. The later writes that wait for it may fill {@link #shardPool}, and cannot be spilled to a full volume. */
+    private final CreditPool reloadPool;
+
     private final Map<Flow, Group> groups = new HashMap<>();
 
     ShardMemory(EventLoop loop) {
         this.loop = loop;
         shardPool = new CreditPool(loop, SHARD_BYTES, SHARD_RESERVE_BYTES);
+        reloadPool = new CreditPool(loop, GROUP_BYTES, 0);
     }
 
     Account openAccount(UUID groupId, Client client) {
@@ -198,6 +203,12 @@ final class ShardMemory {
             if (!hasMemory()) {
                 requestShardCredit(onRestored);
             }
+            return hasMemory();
+        }
+
+        /** Like {@link #restoreMemory}, for spilled data that is dropped again once it has been sent. */
+        boolean reserveForReload(Runnable onReserved) {
+            shardCredit = reloadPool.requestCredit(account.group.flow(), byteCount, false, onReserved);
             return hasMemory();
         }
 

@@ -42,7 +42,7 @@ final class SpillablePayload implements WritePayload {
         }
         boolean isLoading = onLoaded != null;
         onLoaded = newOnLoaded;
-        if (!isLoading && !isDiscarded && reservation.restoreMemory(this::loadData)) {
+        if (!isLoading && !isDiscarded && reservation.reserveForReload(this::loadData)) {
             loadData();
         }
         return null;
@@ -50,7 +50,12 @@ final class SpillablePayload implements WritePayload {
 
     @Override
     public void releaseData() {
-        if (--acquireCount == 0 && !isDiscarded) {
+        if (--acquireCount > 0 || isDiscarded) {
+            return;
+        }
+        if (file != null) {
+            spillData();
+        } else {
             reservation.setReclaimer(this::spillData);
         }
     }

@@ -1,0 +1,84 @@
+package dev.custody.nbd;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each write stalls, and reserves a fifth of the shard's memory. */
+final class SpillablePayloadTest {
+    private static final int RESERVED_BYTES = 31 << 20;
+    private static final byte[] DATA = {1, 2, 3};
+
+    private static final class IdleClient implements ShardMemory.Client {
+        @Override
+        public void scheduleRetry() {}
+
+        @Override
+        public void closeIfStalled() {}
+    }
+
+    private final Scheduler scheduler = new Scheduler(1);
+    private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
+    private final ShardMemory memory = new ShardMemory(loop);
+
+    private SpillDirectory directory;
+    private SpillablePayload firstWrite;
+    private long availableBytes = 1 << 20;
+    private int groupCount;
+
+    @BeforeEach
+    void fillMemory(@TempDir Path path) throws IOException {
+        directory = SpillDirectory.openDirectory(loop, path, () -> availableBytes);
+        firstWrite = startWrite();
+        startWrites(4);
+    }
+
+    @Test
+    void reloadsSpilledDataRepeatedlyWhileLaterWritesFillTheMemoryOfAFullVolume() {
+        startWrites(5);
+        availableBytes = 0;
+
+        for (int sendCount = 0; sendCount < 2; sendCount++) {
+            assertThat(firstWrite.tryAcquireData(() -> {})).isNull();
+            scheduler.runFor(Duration.ofMinutes(1));
+
+            assertThat(firstWrite.tryAcquireData(() -> {})).isEqualTo(DATA);
+            firstWrite.releaseData();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing is spilled to a full volume", withExceptions = AssertionError.class)
+    void grantsMemoryBesideStalledWritesOnAFullVolume() {
+        availableBytes = 0;
+
+        assertThat(reserveMemory()).isNotNull();
+    }
+
+    private void startWrites(int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
+            startWrite();
+        }
+    }
+
+    private SpillablePayload startWrite() {
+        return new SpillablePayload(DATA, reserveMemory(), directory);
+    }
+
+    /** Returns null if a new group gets no memory within a minute. */
+    private ShardMemory.Reservation reserveMemory() {
+        ShardMemory.Account account = memory.openAccount(new UUID(0, ++groupCount), new IdleClient());
+        ShardMemory.Reservation reservation = account.tryReserve(RESERVED_BYTES, loop::execute);
+        scheduler.runFor(Duration.ofMinutes(1));
+        return reservation != null ? reservation : account.tryReserve(RESERVED_BYTES, loop::execute);
+    }
+}
