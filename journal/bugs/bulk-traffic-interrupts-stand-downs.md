@@ -23,6 +23,7 @@
 - **Limits.** A node that hears nothing from a primary for 2 s cannot tell that from a crash, and deposes it. The attempts in flight are then `interrupted`, with nothing changed (`PrimaryChangeTest.attemptActsAfterOneFollowerHasNotHeardThePrimary`, expected to fail). That happened in 2 of 72 simulated runs of one build, and none of the next,
   at 0.8 Mb/s with heartbeats in the same queue, where the first chunks alone take that long. Continuing the attempts whenever a member's own inbound traffic is late was not tried: they would then also continue through a real crash.
   The image that rebuilds an empty replica is not limited by delay.
+  In 0.4.0, [a third node confirms](../failure-detection.md#a-primary-that-one-follower-does-not-hear) that the primary runs, and that test passes.
 - **Tests.** `SlowNodeResyncTest`, `FollowerShareTest`, `CatchUpWindowTest`.
 - **Review of `StormTest`'s fitted limits (T4).** A protected delta on a full link now loses 1.6% to background flows, so the original limit of 5% is back. On busy nodes it loses 1.3 s at 300 MB
   and 1.5 s at 1,200 MB. That limit of 2 s is still fitted, but now also holds for 16 times the size, which shows that background flows take no share of the rate.

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import java.util.stream.Stream;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
@@ -44,6 +45,11 @@ final class FailureDetector {
 
         long lastReplyTick = tickCount;
         long lastRequestTick = -SUSPICION_TICKS;
+
+/** When another node last confirmed that this boot's heartbeats reach it. */
+long lastConfirmationTick = -SUSPICION_TICKS;
+
+
         boolean replaced;
         boolean stopping;
 
@@ -69,6 +75,7 @@ final class FailureDetector {
     private final Map<String, Peer> peers = new TreeMap<>();
     private long tickCount;
     private long lastSequence;
+private List<NodeId> silentNodes = List.of();
     private boolean localNodeStopping;
 
     /** {@code changeListener} is told when a reply, as opposed to a tick, changes an answer. */
@@ -88,9 +95,18 @@ final class FailureDetector {
                 || (node.namesBoot() && getBoot(node).isAlive());
     }
 
-    /** Returns whether the boot's own heartbeats still arrive. If it is not alive, only the path to it is slow or cut. */
+    /** Returns whether the boot's own heartbeats still arrive, here or at another node. If it is not alive, only the path to it is slow or cut. */
     boolean isSendingHeartbeats(NodeId node) {
-        return node.namesBoot() && tickCount - getBoot(node).lastRequestTick <= MAX_BATCHED_SILENCE_TICKS;
+        return node.namesBoot() && (tickCount - getBoot(node).lastRequestTick <= MAX_BATCHED_SILENCE_TICKS
+ || tickCount - getBoot(node).lastConfirmationTick < SUSPICION_TICKS);
+    }
+
+    /** Returns those of {@code nodes} that have missed no heartbeat to this node. */
+    List<NodeId> selectRunningNodes(List<NodeId> nodes) {
+        return nodes.stream().filter(node -> {
+            Boot boot = findBoot(node);
+            return boot != null && tickCount - boot.lastRequestTick <= BATCHED_INTERVAL_TICKS;
+        }).toList();
     }
 
     /** Returns whether a later boot of the same node has been seen. The answer never returns to false. */
@@ -176,6 +192,7 @@ final class FailureDetector {
     /** Returns whether a boot that was alive no longer is. */
     boolean advanceTick() {
         tickCount++;
+silentNodes = listSilentNodes();
         boolean hasNewSuspect = false;
         for (Map.Entry<String, Peer> entry : peers.entrySet()) {
             Peer peer = entry.getValue();
@@ -192,7 +209,7 @@ final class FailureDetector {
                     && tickCount % BATCHED_INTERVAL_TICKS == 0) {
                 sendHeartbeat(entry.getKey(), true);
             }
-            if (!isIdle || silentTicks > MAX_BATCHED_SILENCE_TICKS) {
+            if (!isIdle || silentTicks > MAX_BATCHED_SILENCE_TICKS || !silentNodes.isEmpty()) {
                 sendHeartbeat(entry.getKey(), false);
             }
             for (Boot boot : peer.boots.values()) {
@@ -203,8 +220,7 @@ final class FailureDetector {
     }
 
     void recordRequest(NodeId sender) {
-        Peer peer = peers.get(sender.name());
-        Boot boot = peer == null ? null : peer.boots.get(sender.bootId());
+        Boot boot = findBoot(sender);
         if (boot != null) {
             boot.lastRequestTick = tickCount;
         }
@@ -221,6 +237,7 @@ final class FailureDetector {
         boot.lastReplyTick = tickCount;
         peer.lastResponder = sender;
         peer.syncMillis = reply.syncMillis();
+reply.runningNodes().forEach(node -> getBoot(node).lastConfirmationTick = tickCount);
         // Boot IDs are unordered. The sender is the later boot if it was running after the other one had started.
         for (Map.Entry<Long, Boot> entry : peer.boots.entrySet()) {
             Boot other = entry.getValue();
@@ -243,6 +260,19 @@ final class FailureDetector {
         });
     }
 
+    private @Nullable Boot findBoot(NodeId node) {
+        Peer peer = peers.get(node.name());
+        return peer == null ? null : peer.boots.get(node.bootId());
+    }
+
+    /** Lists the boots that are in the last two ticks before their suspicion. */
+    private List<NodeId> listSilentNodes() {
+        return peers.values().stream()
+                .flatMap(peer -> Stream.ofNullable(peer.lastResponder))
+                .filter(node -> isAlive(node) && tickCount - getBoot(node).lastReplyTick >= SUSPICION_TICKS - 1)
+                .toList();
+    }
+
     private Boot getBoot(NodeId node) {
         return getPeer(node.name()).boots.computeIfAbsent(node.bootId(), _ -> {
             var boot = new Boot();
@@ -252,6 +282,6 @@ final class FailureDetector {
     }
 
     private void sendHeartbeat(String nodeName, boolean batched) {
-        sendMessage(nodeName, new LeaseRequest(++lastSequence, loop.getMonotonicMillis(), batched), batched);
+        sendMessage(nodeName, new LeaseRequest(++lastSequence, loop.getMonotonicMillis(), batched, silentNodes), batched);
     }
 }

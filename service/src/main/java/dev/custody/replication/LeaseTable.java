@@ -58,7 +58,7 @@ final class LeaseTable {
                 detector.isLocalNodeStopping(),
                 store.getStateBudget().getLocalUsage(),
                 store.getExtendedBytes(),
-                store.measureSyncMillis());
+                store.measureSyncMillis(), detector.selectRunningNodes(request.silentNodes()));
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.NodeId;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.model.LogPosition;
@@ -24,12 +25,13 @@ public sealed interface ReplicationMessage extends Message {
      * The heartbeat of a node pair. {@code sequence} and {@code sentMillis} mean something only to the sender.
      *
      * @param batched the request and its reply may each wait for a node's next heartbeat
+     * @param silentNodes the boots that the sender is about to suspect
      */
     @Wire(15)
     record LeaseRequest(
             @Wire(1) long sequence,
             @Wire(2) long sentMillis,
-            @Wire(3) boolean batched) implements ReplicationMessage {}
+            @Wire(3) boolean batched, @Wire(4) List<NodeId> silentNodes) implements ReplicationMessage {}
 
     /**
      * The answer to a heartbeat.
@@ -39,6 +41,7 @@ public sealed interface ReplicationMessage extends Message {
      * @param stateUsage that of the sender's shard
      * @param extendedBytes see {@link dev.custody.storage.ShardStore#getExtendedBytes}; here and in a batch
      * @param syncMillis see {@link dev.custody.storage.ShardStore#measureSyncMillis}
+     * @param runningNodes those of the request's {@code silentNodes} whose heartbeats still reach the sender
      */
     @Wire(16)
     record LeaseReply(
@@ -49,7 +52,7 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) boolean stopping,
             @Wire(6) StateBudget.@Nullable Usage stateUsage,
             @Wire(7) long extendedBytes,
-            @Wire(20) long syncMillis)
+            @Wire(20) long syncMillis, @Wire(21) List<NodeId> runningNodes)
             implements ReplicationMessage {}
 
     /**

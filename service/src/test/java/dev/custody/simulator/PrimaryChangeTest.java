@@ -19,7 +19,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dispatched attempt is interrupted by the failure of its primary, but not by a planned change. Neither inflates the lag. */
 class PrimaryChangeTest {
@@ -51,9 +50,6 @@ class PrimaryChangeTest {
 
     /** The seed decides whether the follower deposes the primary before that removes it. */
     @Test
-    @ExpectedToFail(
-            value = "a follower that receives nothing from a running primary for 2 s takes that for a crash",
-            withExceptions = AssertionError.class)
     void attemptActsAfterOneFollowerHasNotHeardThePrimary() {
         for (int seed = 1; seed <= 30; seed++) {
             var seededPair = new PairFixture(seed, GroupOracle.DISK_BYTES);
