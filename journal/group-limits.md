@@ -13,4 +13,7 @@ Reads have their own queue, because a paced write must not block them, and the t
 
 With a writer and a reader on two nodes of a local cluster, `fio` measured 101.6 requests per second at a limit of 100, and 10.25 MB/s at 10 MB (one run of 6 s each).
 
-A new primary starts with empty buckets. `group list` does not show a group's rates.
+A new primary starts with empty buckets.
+
+The rates in `group list` are counted where the buckets are charged, so they can be compared with a limit. Eleven counters of one second each hold them.
+`RateEstimator` was rejected by reasoning: it allocates for each request, and keeps up to 1,000 samples for each group and rate.

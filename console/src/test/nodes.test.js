@@ -25,6 +25,15 @@ testPage('lists the groups that lack a copy until their node has caught up', 'ov
   await row.waitFor({ state: 'hidden' });
 });
 
+testPage('shows the bandwidth of each group', 'groups', async (page) => {
+  await findButton(page, 'Bandwidth').click();
+  await cluster.writeDisks([{ region: 'north', group: 'orders', byteCount: 1 << 20 }]);
+
+  await waitForText(findRow(page, 'orders'), 'KiB/s');
+  await waitForText(findRow(page, 'billing'), '0 B/s');
+  await saveScreenshots(page, 'groups-rates');
+});
+
 testPage('shows the space of a node, and starts and ends its maintenance', 'nodes', async (page) => {
   const readEndTimes = async () => (await cluster.runCommand('status')).regions.south.maintenance_end_millis_by_node;
   const row = findRow(page, 'south-2');

@@ -1,5 +1,6 @@
 import { h } from 'preact';
-import { formatDuration } from '../model/format.js';
+import { sumBy } from '../model/collections.js';
+import { formatBytes, formatDuration, formatNumber } from '../model/format.js';
 import { ItemLink, Labels } from './basics.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from './status.js';
 
@@ -37,7 +38,24 @@ export const GROUP_COLUMNS = {
     getValue: (group) => group.ageSeconds,
     renderCell: (group) => formatDuration(group.ageSeconds),
   },
+  iops: {
+    title: 'IOPS',
+    layout: 'numeric',
+    getValue: (group) => sumRate(group, 'requests_per_second'),
+    renderCell: (group) => formatNumber(Math.ceil(sumRate(group, 'requests_per_second'))),
+  },
+  bandwidth: {
+    title: 'Bandwidth',
+    layout: 'numeric',
+    getValue: (group) => sumRate(group, 'bytes_per_second'),
+    renderCell: (group) => `${formatBytes(sumRate(group, 'bytes_per_second'))}/s`,
+  },
 };
+
+/** @param {import('../model/fleet.js').Group} group @param {keyof Schema<'RequestRates'>} rateName */
+function sumRate(group, rateName) {
+  return sumBy([...group.sides.values()], (side) => side.rates?.[rateName] ?? 0);
+}
 
 /** @param {string} region @returns {GroupColumn} */
 export function createCustodyColumn(region) {

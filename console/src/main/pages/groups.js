@@ -78,6 +78,8 @@ export function GroupsPage({ session, fleet }) {
         ...fleet.regions.map(createCustodyColumn),
         GROUP_COLUMNS.lag,
         GROUP_COLUMNS.age,
+        GROUP_COLUMNS.iops,
+        GROUP_COLUMNS.bandwidth,
         GROUP_COLUMNS.priority,
         GROUP_COLUMNS.labels,
       ],

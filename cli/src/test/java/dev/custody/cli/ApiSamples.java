@@ -1,5 +1,6 @@
 package dev.custody.cli;
 
+import dev.custody.model.RequestRates;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupView;
@@ -76,7 +77,7 @@ public final class ApiSamples {
                 null,
                 0,
                 isDeleted,
-                null);
+                null, state == CustodyState.ACTIVE ? new RequestRates(100.0 * epoch, divergedBytes) : RequestRates.NONE);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }
 

@@ -190,6 +190,6 @@ final class GroupRoutes {
                 status.peerBranch(),
                 status.storedBytes(),
                 status.deleted(),
-                status.recoveryPoints());
+                status.recoveryPoints(), status.rates());
     }
 }

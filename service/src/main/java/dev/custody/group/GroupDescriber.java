@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import dev.custody.group.io.RateLimiter;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.backup.Divergence;
 import dev.custody.group.backup.PointDescriber;
@@ -38,7 +39,7 @@ record GroupDescriber(
         StallDetector stallDetector,
         ServerControl servers,
         TransferScheduler transfers,
-        ServerSupervisor supervisor) {
+        ServerSupervisor supervisor, RateLimiter rateLimiter) {
     /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
     private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
 
@@ -88,7 +89,7 @@ record GroupDescriber(
                 mirror.describeBranches(divergedSize.dataBytes()),
                 context.getLayers().estimateStoredBytes(),
                 backlog == null ? 0 : backlog.nextDeltaBytes(),
-                points.buildStatus());
+                points.buildStatus(), rateLimiter.computeRates());
     }
 
     GroupReply.Detail buildDetail(GroupRequest.GetDetail request) {

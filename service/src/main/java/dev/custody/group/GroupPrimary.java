@@ -129,7 +129,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.audit = new AuditExport(context, shard.context().audit());
         this.stallDetector = new StallDetector(context, mirror.getSender());
         this.backups = new GroupBackups(context, mirror);
-        this.describer = new GroupDescriber(
+        this.rateLimiter = new RateLimiter(context);
+this.describer = new GroupDescriber(
                 context,
                 mirror,
                 lag,
@@ -138,11 +139,11 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 stallDetector,
                 servers,
                 shard.transfers(),
-                shard.context().servers());
+                shard.context().servers(), rateLimiter);
         CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
         this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
-        this.rateLimiter = new RateLimiter(context);
+        
         this.writeCredits =
                 new WriteCredits(context, lag, rateLimiter, shard.context().regionNetwork(), shard.writeMemory());
         this.writer = new DiskWriter(context, lag, cloneRequests, rateLimiter, writeCredits, uncommittedWrites);

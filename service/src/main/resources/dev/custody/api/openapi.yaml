@@ -1146,6 +1146,13 @@ components:
           description: This side holds a deletion, and has no disks. If it survives a resync, the group is deleted in both regions
           type: [boolean, 'null']
         recovery_points: {oneOf: [{$ref: '#/components/schemas/RecoveryPointStatus'}, {type: 'null'}]}
+        rates: {oneOf: [{$ref: '#/components/schemas/RequestRates'}, {type: 'null'}]}
+    RequestRates:
+      description: The reads and writes of the group's live disks in this region, as the mean of the last 10 s
+      type: object
+      properties:
+        requests_per_second: {type: number}
+        bytes_per_second: {type: integer, format: int64}
     RepairProgress:
       type: object
       properties:

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.model.RequestRates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.ControllerListener;
@@ -138,7 +139,7 @@ final class FakeRegion implements Region, GroupClient {
                 null,
                 0,
                 group.nextDeltaBytes,
-                null);
+                null, RequestRates.NONE);
     }
 
     /** Each page holds one backup. */

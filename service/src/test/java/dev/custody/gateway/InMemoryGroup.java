@@ -1,5 +1,6 @@
 package dev.custody.gateway;
 
+import dev.custody.model.RequestRates;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
@@ -297,7 +298,7 @@ public final class InMemoryGroup {
                 null,
                 0,
                 0,
-                null);
+                null, RequestRates.NONE);
         return new GroupReply.Detail(
                 status, spec, List.of(), List.of(), List.of(backup), false, Map.of(), 0, List.of());
     }

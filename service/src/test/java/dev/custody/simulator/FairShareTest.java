@@ -164,6 +164,7 @@ final class FairShareTest {
         pair.scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(writer.completedBytes).isCloseTo(10 * expectedBytesPerSecond, withinPercentage(5));
+assertThat(pair.north.awaitStatus(writer.groupName).rates().bytesPerSecond()).isCloseTo(expectedBytesPerSecond, withinPercentage(15));
         assertThat((writer.sequence - 8) * requestBytes)
                 .as("written bytes")
                 .isCloseTo(writer.completedBytes / 2, withinPercentage(25));
@@ -191,15 +192,20 @@ final class FairShareTest {
         assertThat(healthyWrite).isCompletedWithValue(new GroupReply.Written(null));
     }
 
-    @Test
-    void takesBackTheGrantsOfACrashedGateway() {
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void takesBackTheGrantsOfACrashedOrPausedGateway(boolean isPaused) {
         List<Writer> writers = Stream.generate(Writer::new).limit(7).toList();
         network.setDropFilter(GroupMessage.WriteGrant.class::isInstance);
         for (Writer writer : writers) {
             var _ = writer.writeData(0, largestData);
         }
         pair.scheduler.runFor(Duration.ofSeconds(1));
-        gateway.crash();
+        if (isPaused) {
+gateway.getProcess().loop().pause();
+} else {
+gateway.crash();
+}
         network.setDropFilter(_ -> false);
 
         Writer writer = writers.getFirst();

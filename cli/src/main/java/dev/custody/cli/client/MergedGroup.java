@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import dev.custody.model.RequestRates;
 import dev.custody.api.model.GroupView;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
@@ -58,7 +59,7 @@ public record MergedGroup(
             @Nullable PeerBranchStatus peerBranch,
             long storedBytes,
             boolean deleted,
-            @Nullable RecoveryPointStatus recoveryPoints) {
+            @Nullable RecoveryPointStatus recoveryPoints, RequestRates rates) {
         /** Returns the data that this side would have yet to send if it survived. */
         public long countUnsentBytes() {
             return peerBranch == null ? divergedDataBytes : peerBranch.remainingBytes();
@@ -132,6 +133,14 @@ public record MergedGroup(
         return mergeViews(name, views);
     }
 
+    /** Sums the regions that answered, because both sides of a split serve clients. */
+    public RequestRates sumRates() {
+        List<RequestRates> rates = regions.values().stream().filter(Objects::nonNull).map(Side::rates).toList();
+        return new RequestRates(
+                rates.stream().mapToDouble(RequestRates::requestsPerSecond).sum(),
+                rates.stream().mapToLong(RequestRates::bytesPerSecond).sum());
+    }
+
     public boolean hasBeenDeleted() {
         return regions.isEmpty();
     }
@@ -181,6 +190,6 @@ public record MergedGroup(
                 status.peerBranch(),
                 status.storedBytes(),
                 Boolean.TRUE.equals(status.deleted()),
-                status.recoveryPoints());
+                status.recoveryPoints(), Objects.requireNonNullElse(status.rates(), RequestRates.NONE));
     }
 }

@@ -1,5 +1,7 @@
 package dev.custody.cli.commands;
 
+import picocli.CommandLine.Option;
+import java.util.Comparator;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
@@ -11,11 +13,17 @@ import picocli.CommandLine.Mixin;
 
 @Command(name = "list", description = "List groups with their protection and both regions' custody.")
 final class GroupListCommand extends ClusterCommand {
+enum SortKey { NAME, IOPS, BANDWIDTH }
+
+
     @Mixin
     private SelectionOptions selectionOptions;
 
     @Mixin
     private RegionFilter regionFilter;
+
+@Option(names = "--sort", paramLabel = "KEY", description = "Order by name (default), or by iops or bandwidth with the highest first.")
+private SortKey sortKey = SortKey.NAME;
 
     @Override
     boolean acceptsPartialAnswers() {
@@ -30,7 +38,7 @@ final class GroupListCommand extends ClusterCommand {
                 .map(regions::selectGroups)
                 .orElseGet(() -> regions.queryGroups(GroupSelection.ALL));
         GroupTable.reportUnavailableGroups(output, reportFailures(listing.source()));
-        List<MergedGroup> groups = listing.groups();
+        List<MergedGroup> groups = listing.groups().stream().sorted(createComparator()).toList();
         output.printResult(
                 Map.of("groups", groups),
                 () -> (groups.isEmpty() ? "" : GroupTable.formatRows(regions.listRegionNames(), groups))
@@ -38,4 +46,12 @@ final class GroupListCommand extends ClusterCommand {
                         + WriteRestrictionReport.formatLines(groups));
         return ExitCode.DONE;
     }
+
+private Comparator<MergedGroup> createComparator() {
+return switch (sortKey) {
+case NAME -> Comparator.comparing(MergedGroup::name);
+case IOPS -> Comparator.comparingDouble(group -> -group.sumRates().requestsPerSecond());
+case BANDWIDTH -> Comparator.comparingLong(group -> -group.sumRates().bytesPerSecond());
+};
+}
 }

@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.model.RequestRates;
 import static dev.custody.api.model.Counts.countByName;
 import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
@@ -30,7 +31,8 @@ final class GroupTable {
     static String formatRows(List<String> regionNames, List<MergedGroup> groups) {
         List<String> headers = new ArrayList<>(List.of("GROUP", "PROTECTION", "LAG", "AGE"));
         regionNames.forEach(regionName -> headers.add(regionName.toUpperCase(Locale.ROOT)));
-        Table table = new Table(headers.toArray(String[]::new));
+        headers.addAll(List.of("IOPS", "BANDWIDTH"));
+Table table = new Table(headers.toArray(String[]::new));
         for (MergedGroup group : groups) {
             List<String> cells = new ArrayList<>(List.of(
                     group.name(),
@@ -41,7 +43,10 @@ final class GroupTable {
                     isDrillElsewhere(group, regionName)
                             ? ""
                             : formatSide(group.regions().get(regionName))));
-            table.addRow(cells.toArray());
+            RequestRates rates = group.sumRates();
+cells.add(Long.toString((long) Math.ceil(rates.requestsPerSecond())));
+cells.add(formatBytes(rates.bytesPerSecond()) + "/s");
+table.addRow(cells.toArray());
         }
         return table.formatRows();
     }

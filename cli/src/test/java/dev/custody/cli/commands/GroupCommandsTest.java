@@ -56,6 +56,21 @@ class GroupCommandsTest {
                         createView("b", CustodyState.ACTIVE, 2, Protection.SPLIT, 3.0)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"name, a, 100, 1.0", "iops, b, 300, 2.0", "bandwidth, c, 200, 3.0"})
+    void sortsGroupsByRate(String sortKey, String expectedName, int expectedIops, String expectedKibibytes) {
+        cluster.setGroups(
+                List.of(
+                        createView("a", CustodyState.ACTIVE, 1, Protection.PROTECTED, 2.0, 1024),
+                        createView("b", CustodyState.ACTIVE, 3, Protection.PROTECTED, 2.0, 2048),
+                        createView("c", CustodyState.ACTIVE, 2, Protection.PROTECTED, 2.0, 3072)),
+                List.of());
+
+        List<String> lines = cluster.runCommand("group list --sort " + sortKey).stdout().lines().toList();
+
+        assertThat(lines.get(1)).matches("%s .* %d +%s KiB/s".formatted(expectedName, expectedIops, expectedKibibytes));
+    }
+
     @Test
     void exitsWithRefusalCodeForRefusedDiff() {
         cluster.north.setHandler(

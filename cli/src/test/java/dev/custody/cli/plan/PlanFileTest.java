@@ -1,5 +1,6 @@
 package dev.custody.cli.plan;
 
+import dev.custody.model.RequestRates;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.util.stream.Collectors.joining;
@@ -191,7 +192,7 @@ final class PlanFileTest {
                 null,
                 0,
                 false,
-                null);
+                null, RequestRates.NONE);
     }
 
     private static String mapLines(String text, UnaryOperator<String> change) {

@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import dev.custody.model.RequestRates;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
@@ -36,7 +37,7 @@ public record GroupView(
      * @param peer the last record seen from the peer region
      * @param priority null, and {@code labels} empty, until the group's definition has reached this region
      * @param lastWriteTimeMillis null if there has been no write since the creation, or since the region was last standby
-     * @param clientEntries null from a release before 0.4.0
+     * @param clientEntries like {@code rates}, null from a release before 0.4.0
      * @param peerBranch null unless the group is split
      * @param deleted whether this side holds a deletion, and so has no disks; null from an earlier release
      * @param recoveryPoints null without a schedule and scheduled points
@@ -66,7 +67,7 @@ public record GroupView(
             @Nullable PeerBranchStatus peerBranch,
             long storedBytes,
             @Nullable Boolean deleted,
-            @Nullable RecoveryPointStatus recoveryPoints) {}
+            @Nullable RecoveryPointStatus recoveryPoints, @Nullable RequestRates rates) {}
 
     public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
 }

@@ -1,5 +1,6 @@
 package dev.custody.group.io;
 
+import dev.custody.model.RequestRates;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.Layout;
@@ -16,9 +17,11 @@ public final class RateLimiter {
     private final PrimaryContext context;
     private final TokenBucket requestBucket;
     private final TokenBucket byteBucket;
+private final RequestMeter meter;
 
     public RateLimiter(PrimaryContext context) {
         this.context = context;
+meter = new RequestMeter(context.getLoop().getMonotonicMillis());
         requestBucket = new TokenBucket(context.getLoop().getMonotonicMillis());
         byteBucket = new TokenBucket(context.getLoop().getMonotonicMillis());
     }
@@ -39,7 +42,11 @@ public final class RateLimiter {
         });
     }
 
-    /** Returns whether the next request must wait. */
+    public RequestRates computeRates() {
+return meter.computeRates(context.getLoop().getMonotonicMillis());
+}
+
+/** Returns whether the next request must wait. */
     boolean isExhausted() {
         GroupSpec.Limits limits = findLimits();
         return limits != null
@@ -48,6 +55,7 @@ public final class RateLimiter {
 
     /** A request may overdraw the buckets, which delays the next one. */
     void chargeRequest(long byteCount) {
+meter.recordRequest(context.getLoop().getMonotonicMillis(), byteCount);
         GroupSpec.Limits limits = findLimits();
         if (limits != null) {
             requestBucket.chargeTokens(limits.iops() == null ? 0 : 1);

@@ -1,5 +1,6 @@
 package dev.custody.group.rpc;
 
+import dev.custody.model.RequestRates;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
@@ -87,7 +88,7 @@ public sealed interface GroupReply {
             @Wire(27) @Nullable PeerBranchStatus peerBranch,
             @Wire(28) long storedBytes,
             @Wire(29) long nextDeltaBytes,
-            @Wire(131) @Nullable RecoveryPointStatus recoveryPoints)
+            @Wire(131) @Nullable RecoveryPointStatus recoveryPoints, @Wire(60) RequestRates rates)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */

@@ -1,5 +1,6 @@
 package dev.custody.control.jobs;
 
+import dev.custody.model.RequestRates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupClient;
@@ -141,7 +142,7 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         0,
                         0,
-                        null);
+                        null, RequestRates.NONE);
             case GroupRequest.GetResyncProgress _ ->
                 new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);

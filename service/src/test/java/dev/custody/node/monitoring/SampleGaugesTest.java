@@ -1,5 +1,6 @@
 package dev.custody.node.monitoring;
 
+import dev.custody.model.RequestRates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.EnsembleHealth;
@@ -75,6 +76,6 @@ final class SampleGaugesTest {
                 new PeerBranchStatus(branchAgeSeconds, 0, 4096, 0, null),
                 0,
                 0,
-                null);
+                null, RequestRates.NONE);
     }
 }

@@ -1,5 +1,6 @@
 package dev.custody.lab.check.verification;
 
+import dev.custody.model.RequestRates;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupView;
@@ -150,7 +151,7 @@ final class HistoryBuilder {
                 peerBranch,
                 0,
                 false,
-                null);
+                null, RequestRates.NONE);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }
 
