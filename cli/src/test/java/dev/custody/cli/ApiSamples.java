@@ -1,6 +1,5 @@
 package dev.custody.cli;
 
-import dev.custody.model.RequestRates;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupView;
@@ -19,6 +18,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Reprotection;
+import dev.custody.model.RequestRates;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
@@ -77,7 +77,8 @@ public final class ApiSamples {
                 null,
                 0,
                 isDeleted,
-                null, state == CustodyState.ACTIVE ? new RequestRates(100.0 * epoch, divergedBytes) : RequestRates.NONE);
+                null,
+                state == CustodyState.ACTIVE ? new RequestRates(100.0 * epoch, divergedBytes) : RequestRates.NONE);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }
 

@@ -190,6 +190,7 @@ final class GroupRoutes {
                 status.peerBranch(),
                 status.storedBytes(),
                 status.deleted(),
-                status.recoveryPoints(), status.rates());
+                status.recoveryPoints(),
+                status.rates());
     }
 }

@@ -1,11 +1,11 @@
 package dev.custody.group;
 
-import dev.custody.group.io.RateLimiter;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.backup.Divergence;
 import dev.custody.group.backup.PointDescriber;
 import dev.custody.group.delta.StallDetector;
 import dev.custody.group.delta.TransferScheduler;
+import dev.custody.group.io.RateLimiter;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.LagControl;
 import dev.custody.group.primary.PrimaryContext;
@@ -39,7 +39,8 @@ record GroupDescriber(
         StallDetector stallDetector,
         ServerControl servers,
         TransferScheduler transfers,
-        ServerSupervisor supervisor, RateLimiter rateLimiter) {
+        ServerSupervisor supervisor,
+        RateLimiter rateLimiter) {
     /** A label holds a whole spec, of up to 2 MB, and a message between nodes is limited to 40 MiB. */
     private static final int MAX_BACKUP_PAGE_BYTES = 4 << 20;
 
@@ -89,7 +90,8 @@ record GroupDescriber(
                 mirror.describeBranches(divergedSize.dataBytes()),
                 context.getLayers().estimateStoredBytes(),
                 backlog == null ? 0 : backlog.nextDeltaBytes(),
-                points.buildStatus(), rateLimiter.computeRates());
+                points.buildStatus(),
+                rateLimiter.computeRates());
     }
 
     GroupReply.Detail buildDetail(GroupRequest.GetDetail request) {

@@ -130,7 +130,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.stallDetector = new StallDetector(context, mirror.getSender());
         this.backups = new GroupBackups(context, mirror);
         this.rateLimiter = new RateLimiter(context);
-this.describer = new GroupDescriber(
+        this.describer = new GroupDescriber(
                 context,
                 mirror,
                 lag,
@@ -139,11 +139,12 @@ this.describer = new GroupDescriber(
                 stallDetector,
                 servers,
                 shard.transfers(),
-                shard.context().servers(), rateLimiter);
+                shard.context().servers(),
+                rateLimiter);
         CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
         this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
-        
+
         this.writeCredits =
                 new WriteCredits(context, lag, rateLimiter, shard.context().regionNetwork(), shard.writeMemory());
         this.writer = new DiskWriter(context, lag, cloneRequests, rateLimiter, writeCredits, uncommittedWrites);

@@ -1,6 +1,5 @@
 package dev.custody.replication;
 
-import java.util.stream.Stream;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,9 +46,8 @@ final class FailureDetector {
         long lastReplyTick = tickCount;
         long lastRequestTick = -SUSPICION_TICKS;
 
-/** When another node last confirmed that this boot's heartbeats reach it. */
-long lastConfirmationTick = -SUSPICION_TICKS;
-
+        /** When another node last confirmed that this boot's heartbeats reach it. */
+        long lastConfirmationTick = -SUSPICION_TICKS;
 
         boolean replaced;
         boolean stopping;
@@ -75,7 +74,7 @@ long lastConfirmationTick = -SUSPICION_TICKS;
     private final Map<String, Peer> peers = new TreeMap<>();
     private long tickCount;
     private long lastSequence;
-private List<NodeId> silentNodes = List.of();
+    private List<NodeId> silentNodes = List.of();
     private boolean localNodeStopping;
 
     /** {@code changeListener} is told when a reply, as opposed to a tick, changes an answer. */
@@ -97,16 +96,19 @@ private List<NodeId> silentNodes = List.of();
 
     /** Returns whether the boot's own heartbeats still arrive, here or at another node. If it is not alive, only the path to it is slow or cut. */
     boolean isSendingHeartbeats(NodeId node) {
-        return node.namesBoot() && (tickCount - getBoot(node).lastRequestTick <= MAX_BATCHED_SILENCE_TICKS
- || tickCount - getBoot(node).lastConfirmationTick < SUSPICION_TICKS);
+        return node.namesBoot()
+                && (tickCount - getBoot(node).lastRequestTick <= MAX_BATCHED_SILENCE_TICKS
+                        || tickCount - getBoot(node).lastConfirmationTick < SUSPICION_TICKS);
     }
 
     /** Returns those of {@code nodes} that have missed no heartbeat to this node. */
     List<NodeId> selectRunningNodes(List<NodeId> nodes) {
-        return nodes.stream().filter(node -> {
-            Boot boot = findBoot(node);
-            return boot != null && tickCount - boot.lastRequestTick <= BATCHED_INTERVAL_TICKS;
-        }).toList();
+        return nodes.stream()
+                .filter(node -> {
+                    Boot boot = findBoot(node);
+                    return boot != null && tickCount - boot.lastRequestTick <= BATCHED_INTERVAL_TICKS;
+                })
+                .toList();
     }
 
     /** Returns whether a later boot of the same node has been seen. The answer never returns to false. */
@@ -192,7 +194,7 @@ private List<NodeId> silentNodes = List.of();
     /** Returns whether a boot that was alive no longer is. */
     boolean advanceTick() {
         tickCount++;
-silentNodes = listSilentNodes();
+        silentNodes = listSilentNodes();
         boolean hasNewSuspect = false;
         for (Map.Entry<String, Peer> entry : peers.entrySet()) {
             Peer peer = entry.getValue();
@@ -237,7 +239,7 @@ silentNodes = listSilentNodes();
         boot.lastReplyTick = tickCount;
         peer.lastResponder = sender;
         peer.syncMillis = reply.syncMillis();
-reply.runningNodes().forEach(node -> getBoot(node).lastConfirmationTick = tickCount);
+        reply.runningNodes().forEach(node -> getBoot(node).lastConfirmationTick = tickCount);
         // Boot IDs are unordered. The sender is the later boot if it was running after the other one had started.
         for (Map.Entry<Long, Boot> entry : peer.boots.entrySet()) {
             Boot other = entry.getValue();
@@ -282,6 +284,7 @@ reply.runningNodes().forEach(node -> getBoot(node).lastConfirmationTick = tickCo
     }
 
     private void sendHeartbeat(String nodeName, boolean batched) {
-        sendMessage(nodeName, new LeaseRequest(++lastSequence, loop.getMonotonicMillis(), batched, silentNodes), batched);
+        sendMessage(
+                nodeName, new LeaseRequest(++lastSequence, loop.getMonotonicMillis(), batched, silentNodes), batched);
     }
 }

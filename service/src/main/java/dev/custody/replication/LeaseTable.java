@@ -58,7 +58,8 @@ final class LeaseTable {
                 detector.isLocalNodeStopping(),
                 store.getStateBudget().getLocalUsage(),
                 store.getExtendedBytes(),
-                store.measureSyncMillis(), detector.selectRunningNodes(request.silentNodes()));
+                store.measureSyncMillis(),
+                detector.selectRunningNodes(request.silentNodes()));
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

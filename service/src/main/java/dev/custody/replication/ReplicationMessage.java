@@ -1,9 +1,9 @@
 package dev.custody.replication;
 
-import dev.custody.model.NodeId;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.model.LogPosition;
+import dev.custody.model.NodeId;
 import dev.custody.model.Wire;
 import dev.custody.runtime.flow.Flow;
 import dev.custody.runtime.flow.TrafficClass;
@@ -31,7 +31,9 @@ public sealed interface ReplicationMessage extends Message {
     record LeaseRequest(
             @Wire(1) long sequence,
             @Wire(2) long sentMillis,
-            @Wire(3) boolean batched, @Wire(4) List<NodeId> silentNodes) implements ReplicationMessage {}
+            @Wire(3) boolean batched,
+            @Wire(4) List<NodeId> silentNodes)
+            implements ReplicationMessage {}
 
     /**
      * The answer to a heartbeat.
@@ -52,7 +54,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) boolean stopping,
             @Wire(6) StateBudget.@Nullable Usage stateUsage,
             @Wire(7) long extendedBytes,
-            @Wire(20) long syncMillis, @Wire(21) List<NodeId> runningNodes)
+            @Wire(20) long syncMillis,
+            @Wire(21) List<NodeId> runningNodes)
             implements ReplicationMessage {}
 
     /**

@@ -1,6 +1,5 @@
 package dev.custody.api;
 
-import dev.custody.model.RequestRates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.ControllerListener;
@@ -31,6 +30,7 @@ import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
+import dev.custody.model.RequestRates;
 import dev.custody.model.ServerStatus;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
@@ -139,7 +139,8 @@ final class FakeRegion implements Region, GroupClient {
                 null,
                 0,
                 group.nextDeltaBytes,
-                null, RequestRates.NONE);
+                null,
+                RequestRates.NONE);
     }
 
     /** Each page holds one backup. */

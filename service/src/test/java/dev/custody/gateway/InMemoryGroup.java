@@ -1,6 +1,5 @@
 package dev.custody.gateway;
 
-import dev.custody.model.RequestRates;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
@@ -14,6 +13,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
+import dev.custody.model.RequestRates;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.WriteRestriction;
 import dev.custody.replication.Catalog;
@@ -298,7 +298,8 @@ public final class InMemoryGroup {
                 null,
                 0,
                 0,
-                null, RequestRates.NONE);
+                null,
+                RequestRates.NONE);
         return new GroupReply.Detail(
                 status, spec, List.of(), List.of(), List.of(backup), false, Map.of(), 0, List.of());
     }

@@ -164,7 +164,8 @@ final class FairShareTest {
         pair.scheduler.runFor(Duration.ofSeconds(10));
 
         assertThat(writer.completedBytes).isCloseTo(10 * expectedBytesPerSecond, withinPercentage(5));
-assertThat(pair.north.awaitStatus(writer.groupName).rates().bytesPerSecond()).isCloseTo(expectedBytesPerSecond, withinPercentage(15));
+        assertThat(pair.north.awaitStatus(writer.groupName).rates().bytesPerSecond())
+                .isCloseTo(expectedBytesPerSecond, withinPercentage(15));
         assertThat((writer.sequence - 8) * requestBytes)
                 .as("written bytes")
                 .isCloseTo(writer.completedBytes / 2, withinPercentage(25));
@@ -193,8 +194,8 @@ assertThat(pair.north.awaitStatus(writer.groupName).rates().bytesPerSecond()).is
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void takesBackTheGrantsOfACrashedOrPausedGateway(boolean isPaused) {
+    @ValueSource(booleans = {false, true})
+    void takesBackTheGrantsOfACrashedOrPausedGateway(boolean isPaused) {
         List<Writer> writers = Stream.generate(Writer::new).limit(7).toList();
         network.setDropFilter(GroupMessage.WriteGrant.class::isInstance);
         for (Writer writer : writers) {
@@ -202,10 +203,10 @@ void takesBackTheGrantsOfACrashedOrPausedGateway(boolean isPaused) {
         }
         pair.scheduler.runFor(Duration.ofSeconds(1));
         if (isPaused) {
-gateway.getProcess().loop().pause();
-} else {
-gateway.crash();
-}
+            gateway.getProcess().loop().pause();
+        } else {
+            gateway.crash();
+        }
         network.setDropFilter(_ -> false);
 
         Writer writer = writers.getFirst();

@@ -1,12 +1,12 @@
 package dev.custody.cli.client;
 
-import dev.custody.model.RequestRates;
 import dev.custody.api.model.GroupView;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryPointStatus;
+import dev.custody.model.RequestRates;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import dev.custody.model.SuspensionReason;
@@ -59,7 +59,8 @@ public record MergedGroup(
             @Nullable PeerBranchStatus peerBranch,
             long storedBytes,
             boolean deleted,
-            @Nullable RecoveryPointStatus recoveryPoints, RequestRates rates) {
+            @Nullable RecoveryPointStatus recoveryPoints,
+            RequestRates rates) {
         /** Returns the data that this side would have yet to send if it survived. */
         public long countUnsentBytes() {
             return peerBranch == null ? divergedDataBytes : peerBranch.remainingBytes();
@@ -135,7 +136,10 @@ public record MergedGroup(
 
     /** Sums the regions that answered, because both sides of a split serve clients. */
     public RequestRates sumRates() {
-        List<RequestRates> rates = regions.values().stream().filter(Objects::nonNull).map(Side::rates).toList();
+        List<RequestRates> rates = regions.values().stream()
+                .filter(Objects::nonNull)
+                .map(Side::rates)
+                .toList();
         return new RequestRates(
                 rates.stream().mapToDouble(RequestRates::requestsPerSecond).sum(),
                 rates.stream().mapToLong(RequestRates::bytesPerSecond).sum());
@@ -190,6 +194,7 @@ public record MergedGroup(
                 status.peerBranch(),
                 status.storedBytes(),
                 Boolean.TRUE.equals(status.deleted()),
-                status.recoveryPoints(), Objects.requireNonNullElse(status.rates(), RequestRates.NONE));
+                status.recoveryPoints(),
+                Objects.requireNonNullElse(status.rates(), RequestRates.NONE));
     }
 }

@@ -1,20 +1,23 @@
 package dev.custody.cli.commands;
 
-import picocli.CommandLine.Option;
-import java.util.Comparator;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "list", description = "List groups with their protection and both regions' custody.")
 final class GroupListCommand extends ClusterCommand {
-enum SortKey { NAME, IOPS, BANDWIDTH }
-
+    enum SortKey {
+        NAME,
+        IOPS,
+        BANDWIDTH
+    }
 
     @Mixin
     private SelectionOptions selectionOptions;
@@ -22,8 +25,11 @@ enum SortKey { NAME, IOPS, BANDWIDTH }
     @Mixin
     private RegionFilter regionFilter;
 
-@Option(names = "--sort", paramLabel = "KEY", description = "Order by name (default), or by iops or bandwidth with the highest first.")
-private SortKey sortKey = SortKey.NAME;
+    @Option(
+            names = "--sort",
+            paramLabel = "KEY",
+            description = "Order by name (default), or by iops or bandwidth with the highest first.")
+    private SortKey sortKey = SortKey.NAME;
 
     @Override
     boolean acceptsPartialAnswers() {
@@ -38,7 +44,8 @@ private SortKey sortKey = SortKey.NAME;
                 .map(regions::selectGroups)
                 .orElseGet(() -> regions.queryGroups(GroupSelection.ALL));
         GroupTable.reportUnavailableGroups(output, reportFailures(listing.source()));
-        List<MergedGroup> groups = listing.groups().stream().sorted(createComparator()).toList();
+        List<MergedGroup> groups =
+                listing.groups().stream().sorted(createComparator()).toList();
         output.printResult(
                 Map.of("groups", groups),
                 () -> (groups.isEmpty() ? "" : GroupTable.formatRows(regions.listRegionNames(), groups))
@@ -47,11 +54,12 @@ private SortKey sortKey = SortKey.NAME;
         return ExitCode.DONE;
     }
 
-private Comparator<MergedGroup> createComparator() {
-return switch (sortKey) {
-case NAME -> Comparator.comparing(MergedGroup::name);
-case IOPS -> Comparator.comparingDouble(group -> -group.sumRates().requestsPerSecond());
-case BANDWIDTH -> Comparator.comparingLong(group -> -group.sumRates().bytesPerSecond());
-};
-}
+    private Comparator<MergedGroup> createComparator() {
+        return switch (sortKey) {
+            case NAME -> Comparator.comparing(MergedGroup::name);
+            case IOPS -> Comparator.comparingDouble(group -> -group.sumRates().requestsPerSecond());
+            case BANDWIDTH ->
+                Comparator.comparingLong(group -> -group.sumRates().bytesPerSecond());
+        };
+    }
 }

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.model.RequestRates;
 import static dev.custody.api.model.Counts.countByName;
 import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
@@ -16,6 +15,7 @@ import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.NameLists;
 import dev.custody.model.Names;
+import dev.custody.model.RequestRates;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ final class GroupTable {
         List<String> headers = new ArrayList<>(List.of("GROUP", "PROTECTION", "LAG", "AGE"));
         regionNames.forEach(regionName -> headers.add(regionName.toUpperCase(Locale.ROOT)));
         headers.addAll(List.of("IOPS", "BANDWIDTH"));
-Table table = new Table(headers.toArray(String[]::new));
+        Table table = new Table(headers.toArray(String[]::new));
         for (MergedGroup group : groups) {
             List<String> cells = new ArrayList<>(List.of(
                     group.name(),
@@ -44,9 +44,9 @@ Table table = new Table(headers.toArray(String[]::new));
                             ? ""
                             : formatSide(group.regions().get(regionName))));
             RequestRates rates = group.sumRates();
-cells.add(Long.toString((long) Math.ceil(rates.requestsPerSecond())));
-cells.add(formatBytes(rates.bytesPerSecond()) + "/s");
-table.addRow(cells.toArray());
+            cells.add(Long.toString((long) Math.ceil(rates.requestsPerSecond())));
+            cells.add(formatBytes(rates.bytesPerSecond()) + "/s");
+            table.addRow(cells.toArray());
         }
         return table.formatRows();
     }

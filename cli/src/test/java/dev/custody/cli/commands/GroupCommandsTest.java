@@ -66,7 +66,10 @@ class GroupCommandsTest {
                         createView("c", CustodyState.ACTIVE, 2, Protection.PROTECTED, 2.0, 3072)),
                 List.of());
 
-        List<String> lines = cluster.runCommand("group list --sort " + sortKey).stdout().lines().toList();
+        List<String> lines = cluster.runCommand("group list --sort " + sortKey)
+                .stdout()
+                .lines()
+                .toList();
 
         assertThat(lines.get(1)).matches("%s .* %d +%s KiB/s".formatted(expectedName, expectedIops, expectedKibibytes));
     }

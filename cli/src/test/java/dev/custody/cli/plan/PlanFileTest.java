@@ -1,6 +1,5 @@
 package dev.custody.cli.plan;
 
-import dev.custody.model.RequestRates;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.util.stream.Collectors.joining;
@@ -16,6 +15,7 @@ import dev.custody.config.InvalidFileException;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
+import dev.custody.model.RequestRates;
 import dev.custody.model.WriteRestriction;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -192,7 +192,8 @@ final class PlanFileTest {
                 null,
                 0,
                 false,
-                null, RequestRates.NONE);
+                null,
+                RequestRates.NONE);
     }
 
     private static String mapLines(String text, UnaryOperator<String> change) {

@@ -1,11 +1,11 @@
 package dev.custody.api.model;
 
-import dev.custody.model.RequestRates;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryPointStatus;
+import dev.custody.model.RequestRates;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Stall;
 import dev.custody.model.SuspensionReason;
@@ -67,7 +67,8 @@ public record GroupView(
             @Nullable PeerBranchStatus peerBranch,
             long storedBytes,
             @Nullable Boolean deleted,
-            @Nullable RecoveryPointStatus recoveryPoints, @Nullable RequestRates rates) {}
+            @Nullable RecoveryPointStatus recoveryPoints,
+            @Nullable RequestRates rates) {}
 
     public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
 }

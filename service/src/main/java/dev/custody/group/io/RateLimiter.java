@@ -1,10 +1,10 @@
 package dev.custody.group.io;
 
-import dev.custody.model.RequestRates;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.RequestRates;
 import dev.custody.runtime.flow.TokenBucket;
 import dev.custody.runtime.flow.WaitReason;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +17,11 @@ public final class RateLimiter {
     private final PrimaryContext context;
     private final TokenBucket requestBucket;
     private final TokenBucket byteBucket;
-private final RequestMeter meter;
+    private final RequestMeter meter;
 
     public RateLimiter(PrimaryContext context) {
         this.context = context;
-meter = new RequestMeter(context.getLoop().getMonotonicMillis());
+        meter = new RequestMeter(context.getLoop().getMonotonicMillis());
         requestBucket = new TokenBucket(context.getLoop().getMonotonicMillis());
         byteBucket = new TokenBucket(context.getLoop().getMonotonicMillis());
     }
@@ -43,10 +43,10 @@ meter = new RequestMeter(context.getLoop().getMonotonicMillis());
     }
 
     public RequestRates computeRates() {
-return meter.computeRates(context.getLoop().getMonotonicMillis());
-}
+        return meter.computeRates(context.getLoop().getMonotonicMillis());
+    }
 
-/** Returns whether the next request must wait. */
+    /** Returns whether the next request must wait. */
     boolean isExhausted() {
         GroupSpec.Limits limits = findLimits();
         return limits != null
@@ -55,7 +55,7 @@ return meter.computeRates(context.getLoop().getMonotonicMillis());
 
     /** A request may overdraw the buckets, which delays the next one. */
     void chargeRequest(long byteCount) {
-meter.recordRequest(context.getLoop().getMonotonicMillis(), byteCount);
+        meter.recordRequest(context.getLoop().getMonotonicMillis(), byteCount);
         GroupSpec.Limits limits = findLimits();
         if (limits != null) {
             requestBucket.chargeTokens(limits.iops() == null ? 0 : 1);

@@ -1,7 +1,7 @@
 package dev.custody.group.io;
 
-import java.util.Arrays;
 import dev.custody.model.RequestRates;
+import java.util.Arrays;
 
 /** Counts a group's requests in periods of one second. The current period is left out of the rates until it is complete. */
 final class RequestMeter {

@@ -1,6 +1,5 @@
 package dev.custody.group.rpc;
 
-import dev.custody.model.RequestRates;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
@@ -15,6 +14,7 @@ import dev.custody.model.Protection;
 import dev.custody.model.RecoveryPointStatus;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
+import dev.custody.model.RequestRates;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerStatus;
@@ -88,7 +88,8 @@ public sealed interface GroupReply {
             @Wire(27) @Nullable PeerBranchStatus peerBranch,
             @Wire(28) long storedBytes,
             @Wire(29) long nextDeltaBytes,
-            @Wire(131) @Nullable RecoveryPointStatus recoveryPoints, @Wire(60) RequestRates rates)
+            @Wire(131) @Nullable RecoveryPointStatus recoveryPoints,
+            @Wire(60) RequestRates rates)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */

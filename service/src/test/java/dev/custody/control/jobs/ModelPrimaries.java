@@ -1,6 +1,5 @@
 package dev.custody.control.jobs;
 
-import dev.custody.model.RequestRates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupClient;
@@ -15,6 +14,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Reprotection;
+import dev.custody.model.RequestRates;
 import dev.custody.model.WriteRestriction;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
@@ -142,7 +142,8 @@ final class ModelPrimaries implements GroupClient {
                         null,
                         0,
                         0,
-                        null, RequestRates.NONE);
+                        null,
+                        RequestRates.NONE);
             case GroupRequest.GetResyncProgress _ ->
                 new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);

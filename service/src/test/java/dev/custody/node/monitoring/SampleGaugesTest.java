@@ -1,6 +1,5 @@
 package dev.custody.node.monitoring;
 
-import dev.custody.model.RequestRates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.EnsembleHealth;
@@ -10,6 +9,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.NodeId;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
+import dev.custody.model.RequestRates;
 import dev.custody.model.WriteRestriction;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
@@ -76,6 +76,7 @@ final class SampleGaugesTest {
                 new PeerBranchStatus(branchAgeSeconds, 0, 4096, 0, null),
                 0,
                 0,
-                null, RequestRates.NONE);
+                null,
+                RequestRates.NONE);
     }
 }

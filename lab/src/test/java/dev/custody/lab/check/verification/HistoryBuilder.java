@@ -1,6 +1,5 @@
 package dev.custody.lab.check.verification;
 
-import dev.custody.model.RequestRates;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupView;
@@ -30,6 +29,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.RequestRates;
 import dev.custody.model.WriteRestriction;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -151,7 +151,8 @@ final class HistoryBuilder {
                 peerBranch,
                 0,
                 false,
-                null, RequestRates.NONE);
+                null,
+                RequestRates.NONE);
         addEvent(new StatusSample(GROUP, region, advanceTime(), status));
     }
 
