@@ -42,3 +42,21 @@ and 6 to 16 in further runs. The controller's log then showed the node past its 
 nodes only every 5 s, and now publish a change at once. One further run made 7 copies.
 
 With two of the 5 nodes killed, all groups accepted writes again after 4.5 to 6.5 s (5 runs, groups of 16 MiB), most of which is the ZooKeeper session's timeout.
+
+## A rolling reboot of 16 nodes
+
+Measured with real processes on one machine: 32 groups of 16 MiB with paused mirrors, one writer of 32 KiB blocks, and a `repair_delay` of 5 s. Each node in turn was
+killed, started 13 s later, and awaited. Packets of 16 KiB or more were limited to 6 Mb/s a node, so that most replacements were unfinished at the return.
+
+| | Two passes | One pass with `node maintenance` |
+|---|---|---|
+| Kill to first replacement, with the session's timeout of 5 s | 8.6 to 12.3 s | None |
+| Replicas that were used again | 190 of 192 | 96 of 96 |
+| Bytes to a returned node that kept all six, over those written to its groups; the target is 2 | 0.64 to 1.11 | 0.59 to 0.71 |
+| Completed copies | 4 | 0 |
+| Client errors | 0 | 0 |
+
+The counter misses smaller packets. If the lowest ratio stands for 1, the highest is 1.9. The disks were read back after the last two passes, and were right.
+
+Two returns had ratios of 6.0 and 7.2. In the one whose logs were kept, a replacement had finished first, so the returned node deleted its copy, and balancing
+then moved the group back in full. A node that is away for longer than its small groups' rebuilds pays that for each of them, unless it is in maintenance.
