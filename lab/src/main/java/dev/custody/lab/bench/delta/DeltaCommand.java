@@ -79,7 +79,7 @@ public final class DeltaCommand implements Callable<Integer> {
                 output,
                 cluster -> {
                     var operations = new GroupOperations(
-                            cluster.createClient(), benchmarkCluster.getTimeout(), output::printWarning);
+                            installation.createClient(cluster), benchmarkCluster.getTimeout(), output::printWarning);
                     return new DeltaBenchmark(cluster, operations, changes, groupCount)
                             .runBenchmark(link, !catchUp, coldCache);
                 },
