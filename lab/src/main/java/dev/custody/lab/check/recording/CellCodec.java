@@ -19,6 +19,9 @@ final class CellCodec {
     /** The distance between the first cells of two disks, whatever their size. */
     static final int CELLS_PER_DISK = Workload.MAX_DISK_BYTES / CELL_BYTES;
 
+    /** A prime number of blocks, so that a block that is misplaced by a power of two is still recognised. */
+    private static final int REPETITION_CELL_COUNT = 61 * BLOCK_BYTES / CELL_BYTES;
+
     private final long groupSalt;
 
     CellCodec(String group) {
@@ -78,9 +81,13 @@ final class CellCodec {
 
     /**
      * On the first disk, the hash is the ID's CRC32C plus a constant of the cell. All versions of a fully written block
-     * then have the same CRC32C, like blocks that end in their own.
+     * then have the same CRC32C, like blocks that end in their own. On the last disk, a long write repeats its blocks, so that a
+     * delta refers to its own earlier ones.
      */
     private int computeHash(int writeId, int cell) {
+        if (cell >= (DISK_COUNT - 1) * CELLS_PER_DISK) {
+            return mixBits(writeId, cell % REPETITION_CELL_COUNT);
+        }
         if (cell >= CELLS_PER_DISK) {
             return mixBits(writeId, cell);
         }
