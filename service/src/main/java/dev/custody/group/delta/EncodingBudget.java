@@ -28,6 +28,11 @@ final class EncodingBudget {
     /** The exponent is cubic, so the budget passes the old capacity slowly, and soon forgets one that no longer holds. */
     private static final double FIRST_DOUBLING_MILLIS = 4_000;
 
+    /** A cold JVM is slow for a moment, so a first backlog must last this much longer than a recurring one. */
+    private static final long CONFIRMATION_MILLIS = 600;
+
+    private static final long RECURRENCE_MILLIS = 8_000;
+
     private static final double MIN_BYTES_PER_MILLI = 1e3;
     private static final double MAX_BYTES_PER_MILLI = 1e9;
 
@@ -43,6 +48,7 @@ final class EncodingBudget {
     private long updateMillis;
     private long intervalStartMillis;
     private long lastLimitedMillis;
+    private long lastUnlimitedMillis;
 
     /** While {@code isLinkSaturated}, an uncompressed chunk would take the link from other shards' encoded ones. */
     EncodingBudget(EventLoop loop, BooleanSupplier isLinkSaturated) {
@@ -51,7 +57,8 @@ final class EncodingBudget {
         this.updateMillis = loop.getMonotonicMillis();
         this.intervalStartMillis = updateMillis;
         this.decoderBacklogEndMillis = updateMillis;
-        this.lastLimitedMillis = updateMillis;
+        this.lastLimitedMillis = updateMillis - RECURRENCE_MILLIS;
+        this.lastUnlimitedMillis = updateMillis;
         this.bucket = new TokenBucket(updateMillis - INTERVAL_MILLIS);
     }
 
@@ -106,9 +113,13 @@ final class EncodingBudget {
                         encoder.completeInterval(elapsedMillis).stream(),
                         decoder.completeInterval(elapsedMillis).stream())
                 .min();
+        if (capacity.isEmpty() || isLinkSaturated.getAsBoolean()) {
+            lastUnlimitedMillis = nowMillis;
+        }
+        long confirmationMillis = nowMillis - lastLimitedMillis < RECURRENCE_MILLIS ? 0 : CONFIRMATION_MILLIS;
         double factor = DRAIN_FACTOR;
-        if (capacity.isPresent() && !isLinkSaturated.getAsBoolean()) {
-            capacityBytesPerMilli = Math.max(capacity.getAsDouble(), MIN_BYTES_PER_MILLI);
+        if (nowMillis - lastUnlimitedMillis > confirmationMillis) {
+            capacityBytesPerMilli = Math.max(capacity.orElseThrow(), MIN_BYTES_PER_MILLI);
             lastLimitedMillis = nowMillis;
         } else {
             capacityBytesPerMilli = Math.max(
