@@ -1,5 +1,7 @@
 # Compression against the base
 
+[Encoding chunks](chunk-encoding.md) has since replaced this encoder and its rule.
+
 Databases write whole pages and change a few bytes of each. With zstd alone, a resync still sent 38 to 54% of the written blocks,
 although the standby held the previous version of nearly every one. `skip_unchanged_blocks` helped only with blocks that were wholly equal.
 
@@ -23,7 +25,7 @@ The plan was a zstd prefix with long-distance matching. zstd-jni offers only a r
 nothing. A hash table that grows with the chunk recovers the whole gain at level 1.
 
 **CRC32C alone is not enough.** Every block that ends in its own CRC32C has the same CRC32C, so a wrong base of that kind would decode
-to a wrong block with a valid checksum. `ChunkPayloadTest` builds that case. These frames therefore carry zstd's content checksum too.
+to a wrong block with a valid checksum. `ChunkCodecTest` builds that case. These frames therefore carry zstd's content checksum too.
 
 ## When to use it
 
