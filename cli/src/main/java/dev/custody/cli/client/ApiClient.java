@@ -31,8 +31,10 @@ import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import dev.custody.model.ServerLogs;
 import dev.custody.security.NbdUrls;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -134,6 +136,15 @@ public final class ApiClient {
                     ApiError.Code.UNAVAILABLE, "region %s lists no live storage node".formatted(regionName));
         }
         return resolveNbdUrl(nodes.get(Math.floorMod(nodeIndex, nodes.size())));
+    }
+
+    String readMetrics(URI endpointUrl) {
+        try (InputStream response =
+                new NodeEndpoint(endpointUrl, access).openResponse("/metrics", null, STREAM_READ_TIMEOUT)) {
+            return new String(response.readAllBytes(), StandardCharsets.UTF_8);
+        } catch (IOException exception) {
+            throw new ApiException(ApiError.Code.UNAVAILABLE, endpointUrl + ": " + exception.getMessage());
+        }
     }
 
     public RegionStatus getStatus() {

@@ -25,6 +25,7 @@ public final class ServiceCommands implements CommandProvider {
                 ResyncCommand.class,
                 ServerCommands.class,
                 StatusCommand.class,
+                SupportCommands.class,
                 TakeoverCommand.class);
     }
 }
