@@ -65,6 +65,11 @@ class GroupFileValidatorTest {
             {name: a, priority: 0, SERVERS}                  | group "a": priority: 0 is outside
             {name: a, limits: {iops: 0}, SERVERS}            | group "a": limits.iops: 0 must be at least 1
             {name: a, limits: {bandwidth: 200}, SERVERS}     | group "a": limits.bandwidth: 200 must be at least 1MB
+            {name: a, recovery_points: [null], SERVERS}                    | recovery_points: each entry needs every and keep
+            {name: a, recovery_points: [{every: 1m}], SERVERS}             | recovery_points: each entry needs every and keep
+            {name: a, recovery_points: [{every: 4s, keep: 1m}], SERVERS}   | every: "4s" must be at least 5s
+            {name: a, recovery_points: [{every: 1h, keep: 59m}], SERVERS}  | keep: "59m" is outside
+            {name: a, recovery_points: [{every: 1m, keep: 1d}], SERVERS}   | retain 1440 points, and the limit is 1000
             {name: a, rpo: 60, SERVERS}                      | group "a": rpo: "60" is not a duration
             {name: a, rpo: 999ms, SERVERS}                   | group "a": rpo: "999ms" is outside
             {name: a, labels: {tier: null}, SERVERS}         | group "a": labels: key "tier" needs a value
