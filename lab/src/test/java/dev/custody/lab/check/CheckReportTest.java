@@ -24,7 +24,7 @@ class CheckReportTest {
                 .toList();
 
         assertEquals(
-                "NO_LATE_WRITE NO_STALE_WRITE EXACT_RESTORE GUARDED_RESTORE ISOLATED_CLONE SECOND_COPY CLEAN_RESIZE LOSSLESS_FAILOVER"
+                "NO_LATE_WRITE NO_STALE_WRITE FENCED_HANDOVER EXACT_RESTORE GUARDED_RESTORE ISOLATED_CLONE SECOND_COPY EXACT_POINT KEPT_POINT CLEAN_RESIZE LOSSLESS_FAILOVER"
                         + expectedPromises,
                 String.join(" ", skippedPromises));
     }
