@@ -1,5 +1,6 @@
 package dev.custody.group;
 
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.peer.ArrivalTimes;
@@ -57,9 +58,7 @@ final class GroupReplica implements StateMachine {
             SnapshotChain.Staging staging = destination == null ? null : destination.getStaging();
             return staging == null ? Layers.EMPTY : staging.layerId();
         });
-        layers.setFoldTargetSource(() -> state.getCustody().atFork()
-                ? Layers.EMPTY
-                : state.getChain().getOldest().layerId());
+        layers.setFoldTargetSource(this::findFoldTarget);
     }
 
     GroupState getState() {
@@ -229,6 +228,17 @@ final class GroupReplica implements StateMachine {
         public void writeBlocks(long layerId) {
             layers.writeBlocks(layerId, entry);
         }
+    }
+
+    /** A first seeding can be folded before it is complete. The store recognizes it by its size, because its base is usually an empty snapshot. */
+    private long findFoldTarget() {
+        SnapshotChain.Retained oldest = state.getChain().getOldest();
+        SnapshotChain.Staging staging = state.getChain().getStaging();
+        if (staging != null
+                && state.listRetainedLayerIds().equals(Set.of(oldest.layerId(), staging.layerId()))) {
+            return staging.layerId();
+        }
+        return state.getCustody().atFork() ? Layers.EMPTY : oldest.layerId();
     }
 
     private void applyRebuild(List<String> nodeNames, long index) {

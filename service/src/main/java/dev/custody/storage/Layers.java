@@ -117,7 +117,8 @@ public interface Layers extends BlockingQueries {
 
     /**
      * Sets how to find the oldest layer of the live history, or {@link #EMPTY} for none. The store keeps that layer's
-     * content in its most compact form, and other layers as differences from it. No query's result depends on it.
+     * content in its most compact form, and other layers as differences from it. No query's result depends on it. If it
+     * is the staging layer, a delta is folded while it arrives, provided that it is large and nearly all of the data.
      */
     void setFoldTargetSource(LongSupplier source);
 

@@ -46,7 +46,7 @@ public final class Maintenance {
     /** A layer with more deltas in bulk files is rewritten in any case, so an endless catch-up has bounded space. */
     private static final int MAX_DEFERRED_SERIES_COUNT = 16;
 
-    /** Once such groups have this much bulk data, their rewrites no longer wait for the transfers to pause. */
+    /** Once such groups and large seedings have this much bulk data, their rewrites are unpaced. */
     private static final int MAX_BULK_CHECKPOINT_COUNT = 512;
 
     /** A run of this fraction of the reserve can be copied on a full volume. */
@@ -76,7 +76,11 @@ public final class Maintenance {
     private final Set<RewriteTarget> groupsWithDeferredBulkRuns = new LinkedHashSet<>();
     private final SequencedSet<RewriteTarget> unplannedGroups = new LinkedHashSet<>();
     private int maxPackedRunCount;
+
+    /** The bulk data whose rewrites do not wait for the transfers to end. */
     private long bulkRunBytes;
+
+    private boolean foldsSeeding;
 
     /** True for the first checkpoint interval, during which the groups' state machines declare their layers. */
     private boolean isStarting = true;
@@ -144,6 +148,7 @@ public final class Maintenance {
         boolean defersBulkRuns = defersBulkRuns(group);
         boolean requiresFold = foldDebt.requiresFold(group) && group.allowsFolds() && !load.yieldsToBulkTransfer();
         for (RewriteTask task : planner.planPackedRewrites(
+                selectMovableRuns(defersBulkRuns && !group.foldsStagingLayer()),
                 selectMovableRuns(defersBulkRuns),
                 runs -> group.allowsFolds() && (RewritePlanner.isDense(runs) || allowsScatteredFolds() || requiresFold),
                 prefersBandwidthToSpace() ? BUSY_MIN_COMPACTED_RUN_COUNT : RewritePlanner.MIN_COMPACTED_RUN_COUNT,
@@ -217,7 +222,15 @@ public final class Maintenance {
         if (foldDebt.measureBacklog() > LONG_STEP_BACKLOG) {
             return Pace.LONG_STEP;
         }
-        return isUrgent || foldDebt.requiresStep() ? Pace.FULL_STEP : load.choosePace(queue, maxPackedRunCount);
+        if (isUrgent || foldDebt.requiresStep()) {
+            return Pace.FULL_STEP;
+        }
+        Pace pace = load.choosePace(queue, maxPackedRunCount);
+        boolean hasMinRate = foldsSeeding
+                || (queue.getRemainingBytes() > context.options().checkpointBytes()
+                        && queue.hasBulkInput()
+                        && !load.yieldsToBulkTransfer());
+        return hasMinRate && pace != Pace.FULL_STEP ? Pace.RATED_STEP : pace;
     }
 
     private void updateFoldDebt() {
@@ -249,13 +262,14 @@ public final class Maintenance {
         retryRefusedTasks();
         reclaimer.startRoundIfDue();
         context.files().setGarbagePolicy(chooseGarbagePolicy());
+        foldsSeeding = groupsWithDeferredBulkRuns.stream().anyMatch(RewriteTarget::foldsStagingLayer);
         if (!smallRewrites.isEmpty() || !largeRewrites.isEmpty()) {
             maxPackedRunCount = groups.stream()
                     .mapToInt(group -> group.getPlanner().countMaxSeries(selectMovableRuns(defersBulkRuns(group))))
                     .max()
                     .orElse(0);
             bulkRunBytes = groups.stream()
-                    .filter(group -> group.getTree().countMaxBulkSeries() > MAX_DEFERRED_SERIES_COUNT)
+                    .filter(group -> group.getTree().countMaxBulkSeries() > MAX_DEFERRED_SERIES_COUNT || group.foldsStagingLayer())
                     .mapToLong(group -> group.getTree().countBulkRunBytes())
                     .sum();
         }

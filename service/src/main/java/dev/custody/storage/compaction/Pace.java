@@ -7,6 +7,9 @@ enum Pace {
     WAIT(0),
     /** Only time calls for progress. */
     IDLE_STEP(64),
+    /** For bulk data, which no later write pays for. A pause follows it, so that such steps have a fixed rate. */
+    RATED_STEP(256),
+
     /** Keeps up with the writes that create the work. */
     SHORT_STEP(256),
     /** Needs fewer syncs, for a queue that falls behind with short steps or has the disk to itself. */

@@ -39,6 +39,9 @@ final class Rewrite {
     /** A slice is this fraction of the input or of the usable space, but at least one checkpoint. */
     private static final int SLICE_DIVISOR = 16;
 
+    /** Bounds the work that a restart repeats. Other rewrites have no such limit, because each of their slices adds a run. */
+    private static final int MAX_FOLD_SLICE_CHECKPOINT_COUNT = 32;
+
     sealed interface Outcome {
         /** {@code runs} is empty if the masks hide all the inputs. */
         record Written(List<Run> runs) implements Outcome {}
@@ -65,6 +68,7 @@ final class Rewrite {
     private final List<Long> damagedAddresses = new ArrayList<>();
     private final long inputBytes;
     private final boolean allowsSlices;
+    private final boolean hasBulkInput;
     private long writtenBytes;
     private RunSplit split;
     private @Nullable Outcome outcome;
@@ -83,6 +87,7 @@ final class Rewrite {
             hold.addFiles(BlockSource.listFiles(copyOut.root().runs()));
         }
         inputBytes = Run.sumBytes(task.inputs());
+        hasBulkInput = task.inputs().stream().anyMatch(Run::isInBulkFiles);
         output = new OutputFiles(context);
         cursor = new MaskingCursor(context, task.inputs(), task.masks());
         scan = createScan(cursor);
@@ -95,6 +100,10 @@ final class Rewrite {
 
     RewriteTask getTask() {
         return task;
+    }
+
+    boolean hasBulkInput() {
+        return hasBulkInput;
     }
 
     OutputFiles getOutput() {
@@ -207,8 +216,10 @@ final class Rewrite {
     }
 
     private long computeSliceBytes(long usableBytes) {
+        long minBytes = context.options().checkpointBytes();
+        long maxBytes = task instanceof RewriteTask.Fold ? MAX_FOLD_SLICE_CHECKPOINT_COUNT * minBytes : Long.MAX_VALUE;
         return allowsSlices
-                ? Math.max(context.options().checkpointBytes(), Math.min(inputBytes, usableBytes) / SLICE_DIVISOR)
+                ? Math.clamp(Math.min(inputBytes, usableBytes) / SLICE_DIVISOR, minBytes, maxBytes)
                 : Long.MAX_VALUE;
     }
 

@@ -103,9 +103,10 @@ public final class RewritePlanner {
         return tasks;
     }
 
-    /** Plans the folds, copy-outs and compactions of packed runs. Only those that {@code isMovable} accepts are copied. */
+    /** Plans the folds, copy-outs and compactions of packed runs. {@code isMovable} selects the inputs of the first two. */
     List<RewriteTask> planPackedRewrites(
             Predicate<Run> isMovable,
+            Predicate<Run> isCompactable,
             Predicate<List<Run>> isFoldAffordable,
             int minCompactedCount,
             long maxCompactedBytes) {
@@ -116,7 +117,7 @@ public final class RewritePlanner {
         }
         Stream.ofNullable(planCopyOut(isMovable, isFoldAffordable)).forEach(tasks::add);
         Set<Run> waitingRuns = Set.copyOf(listCopyOutRemainders());
-        Predicate<Run> isMergeable = isMovable.and(run -> !waitingRuns.contains(run));
+        Predicate<Run> isMergeable = isCompactable.and(run -> !waitingRuns.contains(run));
         for (LayerImage layer : tree.listImages()) {
             for (List<Run> sequence : listUnclaimedSequences(layer.runs(), isMergeable)) {
                 addCompaction(tasks, compactionPolicy.selectRuns(sequence, minCompactedCount, maxCompactedBytes));

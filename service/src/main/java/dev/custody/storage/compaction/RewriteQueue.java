@@ -18,11 +18,18 @@ import java.util.function.Function;
  */
 final class RewriteQueue {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final Duration RATED_STEP_INTERVAL = Duration.ofMillis(8);
     private static final int MAX_REWRITES_PER_STEP = 32;
     private static final DutyCycle IDLE_DUTY_CYCLE = new DutyCycle(5, Long.MAX_VALUE);
 
     /** @param costBytes see {@link Rewrite#advance} */
     record Step(long startMillis, long endMillis, long startLogOffset, long costBytes) {
+        /** On a slow disk, the pause is half as long as the step, up to 100 ms. */
+        Duration computeRatedPause() {
+            long stepMillis = endMillis - startMillis;
+            return Duration.ofMillis(Math.clamp(stepMillis / 2, RATED_STEP_INTERVAL.toMillis() - stepMillis, 100));
+        }
+
         /** Returns whether the pause since this step limits such steps to a twentieth of the time. */
         boolean hasPauseEnded(long nowMillis) {
             return nowMillis >= endMillis + IDLE_DUTY_CYCLE.computePauseMillis(Math.max(1, endMillis - startMillis));
@@ -62,6 +69,10 @@ final class RewriteQueue {
 
     boolean isEmpty() {
         return rewrites.isEmpty();
+    }
+
+    boolean hasBulkInput() {
+        return rewrites.stream().anyMatch(Rewrite::hasBulkInput);
     }
 
     /** Returns the input that the queued rewrites have not yet passed. */
@@ -115,7 +126,11 @@ final class RewriteQueue {
             while (!rewrites.isEmpty() && rewrites.element().getOutcome() != null) {
                 onEnd.accept(rewrites.remove());
             }
-            runStepWhenDue();
+            if (pace == Pace.RATED_STEP) {
+                context.loop().schedule(lastStep.computeRatedPause(), this::runStepWhenDue);
+            } else {
+                runStepWhenDue();
+            }
         });
     }
 

@@ -19,6 +19,9 @@ public interface RewriteTarget {
     /** Returns the layer of an incomplete delta, or {@link Layers#EMPTY}. */
     long getStagingLayerId();
 
+    /** Returns whether that layer is the fold target too. */
+    boolean foldsStagingLayer();
+
     /** Precedes every change, so that the next checkpoint captures the group. */
     void markDirty();
 

@@ -1,5 +1,6 @@
 package dev.custody.storage.engine;
 
+import dev.custody.model.Blocks;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.model.BlockBatch;
@@ -32,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica in a {@link DiskShardStore}. */
 final class DiskGroupStore implements GroupStore, RewriteTarget {
+    /** A smaller seeding has few files, and finishes sooner if it has the disk to itself. */
+    private static final int MIN_FOLDED_SEEDING_CHECKPOINT_COUNT = 64;
+
+    /** A delta is a seeding if other data is at most this fraction of the replica, which bounds what its copy-outs save. */
+    private static final int SEEDING_BASE_DIVISOR = 8;
+
     private record EncodedState(long appliedIndex, byte[] bytes) {}
 
     private final StorageContext context;
@@ -55,6 +62,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private final List<DiskBlockRepair> repairs = new ArrayList<>();
     private Supplier<byte[]> machineStateSource;
     private LongSupplier stagingLayerSource = () -> Layers.EMPTY;
+    private LongSupplier foldTargetSource = () -> Layers.EMPTY;
     private @Nullable EncodedState preparedState;
     private long appliedIndex;
     private long durableAppliedIndex;
@@ -342,6 +350,31 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     @Override
     public long getStagingLayerId() {
         return stagingLayerSource.getAsLong();
+    }
+
+    @Override
+    public boolean foldsStagingLayer() {
+        return getStagingLayerId() != Layers.EMPTY && getStagingLayerId() == findFoldTarget();
+    }
+
+    void setFoldTargetSource(LongSupplier source) {
+        foldTargetSource = source;
+        planner.setFoldTargetSource(this::findFoldTarget);
+    }
+
+    private long findFoldTarget() {
+        long layerId = foldTargetSource.getAsLong();
+        return layerId == getStagingLayerId() && !isLargeSeeding(layerId) ? Layers.EMPTY : layerId;
+    }
+
+    private boolean isLargeSeeding(long layerId) {
+        long storedBytes = tree.containsLayer(layerId) ? estimateCopyBytes() : 0;
+        if (storedBytes < MIN_FOLDED_SEEDING_CHECKPOINT_COUNT * context.options().checkpointBytes()) {
+            return false;
+        }
+        long rootId = tree.listLinks().getFirst().layerId();
+        long stagedBytes = layers.estimateChanges(rootId, layerId).dataBlockCount() * Blocks.BLOCK_BYTES;
+        return storedBytes - stagedBytes <= storedBytes / SEEDING_BASE_DIVISOR;
     }
 
     void setStagingLayerSource(LongSupplier source) {

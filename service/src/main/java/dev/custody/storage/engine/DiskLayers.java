@@ -192,7 +192,7 @@ final class DiskLayers implements Layers {
 
     @Override
     public void setFoldTargetSource(LongSupplier source) {
-        group.getPlanner().setFoldTargetSource(source);
+        group.setFoldTargetSource(source);
     }
 
     @Override

@@ -29,6 +29,9 @@ import java.util.function.BiConsumer;
 
 /** A shard's replicas in the files of one {@link Volume}. docs/internals/storage.md describes the design and the formats. */
 public final class DiskShardStore implements ShardStore {
+    /** A start leaves the recount of a larger replica to the scrub, unless an earlier release stored it. */
+    private static final long MAX_RECOUNTED_BYTES = 1 << 30;
+
     private final StorageContext context;
     private final Map<UUID, DiskGroupStore> groups = new TreeMap<>();
     private final ShardServices services;
@@ -268,7 +271,9 @@ public final class DiskShardStore implements ShardStore {
     private void verifyBase(DiskGroupStore group) {
         try {
             group.getTree().getBase().verifyFileSizes(context);
-            group.requestRecount();
+            if (group.getHoleCheck().isPending() || group.estimateCopyBytes() <= MAX_RECOUNTED_BYTES) {
+                group.requestRecount();
+            }
         } catch (CorruptDataException damage) {
             group.reportDamage(damage);
         }

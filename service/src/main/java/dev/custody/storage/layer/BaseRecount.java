@@ -18,7 +18,8 @@ import java.util.TreeMap;
  * earlier releases did not. One thread at a time uses it.
  */
 public final class BaseRecount {
-    private static final int STEP_MAPPING_COUNT = 1024;
+    /** Each can cost a read of the device, and every step of a rewrite waits for a running step. */
+    private static final int STEP_MAPPING_COUNT = 64;
 
     private final StorageContext context;
     private final Base base;

@@ -45,6 +45,7 @@ public final class BaseWriter {
             // A write beyond the end of a truncated file would hide the damage. Otherwise the count below finds it.
             previous.verifyFileSizes(context);
         }
+        prefetchEntries(blocks);
         int dataBlockIndex = 0;
         for (Extent extent : blocks.listExtents()) {
             long replacedCount = previousCountCoversFiles ? previous.countDataBlocks(context, extent) : 0;
@@ -64,6 +65,23 @@ public final class BaseWriter {
 
     public Base finishBase() {
         return new Base(fileNumbers, dataBlockCount, minDataBlockCount, entryCounts, holeMarkers.listFilledPages());
+    }
+
+    /** Lets the disk read the checksum pages of scattered extents together, instead of one after another. */
+    private void prefetchEntries(BlockBatch blocks) {
+        long previousPageAddress = -1;
+        for (Extent extent : blocks.listExtents()) {
+            long pageAddress = extent.startAddress() - extent.startAddress() % Base.ENTRIES_PER_PAGE;
+            Long fileNumber = previous.fileNumbers().get(pageAddress / Base.PARTITION_BLOCK_COUNT);
+            if (fileNumber != null && pageAddress != previousPageAddress) {
+                context.volume()
+                        .prefetch(
+                                FileKind.BASE_CHECKSUMS.formatName(fileNumber),
+                                pageAddress % Base.PARTITION_BLOCK_COUNT * Base.ENTRY_BYTES,
+                                (long) Base.ENTRIES_PER_PAGE * Base.ENTRY_BYTES);
+            }
+            previousPageAddress = pageAddress;
+        }
     }
 
     private void punchHoles(Extent extent) {

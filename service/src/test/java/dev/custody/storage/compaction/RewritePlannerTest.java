@@ -28,7 +28,7 @@ class RewritePlannerTest {
         var planner = new RewritePlanner(tree, List.of(new LayerImage(root.link(), List.of())), BLOCK_BYTES);
         planner.setDurableLayers(tree.listImages());
         RewriteTask fold = planner.planPackedRewrites(
-                        input::equals, _ -> true, RewritePlanner.MIN_COMPACTED_RUN_COUNT, Long.MAX_VALUE)
+                        input::equals, input::equals, _ -> true, RewritePlanner.MIN_COMPACTED_RUN_COUNT, Long.MAX_VALUE)
                 .getFirst();
         assertThat(fold.masks()).containsExactly(mask);
 
