@@ -1,6 +1,5 @@
 package dev.custody.group;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.peer.ArrivalTimes;
@@ -27,6 +26,7 @@ import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -234,8 +234,7 @@ final class GroupReplica implements StateMachine {
     private long findFoldTarget() {
         SnapshotChain.Retained oldest = state.getChain().getOldest();
         SnapshotChain.Staging staging = state.getChain().getStaging();
-        if (staging != null
-                && state.listRetainedLayerIds().equals(Set.of(oldest.layerId(), staging.layerId()))) {
+        if (staging != null && state.listRetainedLayerIds().equals(Set.of(oldest.layerId(), staging.layerId()))) {
             return staging.layerId();
         }
         return state.getCustody().atFork() ? Layers.EMPTY : oldest.layerId();

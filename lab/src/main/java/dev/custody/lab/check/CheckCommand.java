@@ -42,7 +42,7 @@ final class CheckCommand {
                             split = ",",
                             defaultValue = "kill,pause,wipe,rollback,region_kill",
                             description =
-                                    "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}. Also: isolate, pair_cut, unlink, wrong_mtu, slow_disk, failing_disk.")
+                                    "Node faults, each injected once per mention. Default: ${DEFAULT-VALUE}. Also: isolate, pair_cut, unlink, wrong_mtu, slow_disk, interrupted_repair, late_return, failing_disk.")
                     List<FaultKind> faults,
             @Option(names = "--nodes", paramLabel = "COUNT", defaultValue = "3", description = "Nodes per region.")
                     int nodeCount,
@@ -56,6 +56,9 @@ final class CheckCommand {
             throws IOException {
         if (faults.contains(FaultKind.LINK_CUT)) {
             throw new IllegalArgumentException("faults: link_cut is not a node fault; every run cuts the link");
+        }
+        if (faults.contains(FaultKind.LATE_RETURN) && nodeCount <= ClusterOptions.MIN_NODE_COUNT) {
+            throw new IllegalArgumentException("faults: late_return needs --nodes=4 or more");
         }
         if (auditsRpo && workload.usesAllOperations) {
             throw new IllegalArgumentException("--audit-rpo has no random operator, so it excludes --operations");
@@ -73,6 +76,9 @@ final class CheckCommand {
                 ScopedCluster scope = ScopedCluster.start(null, options)) {
             LocalCluster cluster = scope.getCluster();
             var schedule = new FaultSchedule(cluster, history, workload.seed, output::printProgress);
+            if (faults.contains(FaultKind.LATE_RETURN)) {
+                schedule.shortenRepairDelay();
+            }
             var recorder = workload.createRecorder(cluster.createClient(), history);
             if (auditsRpo) {
                 var audits = new RpoAudits(cluster.connectLink(), schedule, workload.usesStrictRpo);

@@ -153,6 +153,11 @@ public final class LocalCluster {
         return true;
     }
 
+    /** Starts the node's process, and does not wait until it is ready. */
+    public void launchNode(String nodeName) throws IOException {
+        processes.startProcess(nodeName);
+    }
+
     public ClusterClient createClient() {
         return ClusterClient.createFromFile(layout.getClientConfigurationFile());
     }

@@ -269,7 +269,8 @@ public final class Maintenance {
                     .max()
                     .orElse(0);
             bulkRunBytes = groups.stream()
-                    .filter(group -> group.getTree().countMaxBulkSeries() > MAX_DEFERRED_SERIES_COUNT || group.foldsStagingLayer())
+                    .filter(group -> group.getTree().countMaxBulkSeries() > MAX_DEFERRED_SERIES_COUNT
+                            || group.foldsStagingLayer())
                     .mapToLong(group -> group.getTree().countBulkRunBytes())
                     .sum();
         }

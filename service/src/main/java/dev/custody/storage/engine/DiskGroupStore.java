@@ -1,9 +1,9 @@
 package dev.custody.storage.engine;
 
-import dev.custody.model.Blocks;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.Blocks;
 import dev.custody.model.LogPosition;
 import dev.custody.storage.BlockRepair;
 import dev.custody.storage.CopyBasis;
@@ -369,7 +369,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
 
     private boolean isLargeSeeding(long layerId) {
         long storedBytes = tree.containsLayer(layerId) ? estimateCopyBytes() : 0;
-        if (storedBytes < MIN_FOLDED_SEEDING_CHECKPOINT_COUNT * context.options().checkpointBytes()) {
+        if (storedBytes
+                < MIN_FOLDED_SEEDING_CHECKPOINT_COUNT * context.options().checkpointBytes()) {
             return false;
         }
         long rootId = tree.listLinks().getFirst().layerId();

@@ -1,6 +1,5 @@
 package dev.custody.storage.engine;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.engine.StoreFixture.GROUP_ID;
 import static dev.custody.storage.engine.StoreFixture.OTHER_GROUP_ID;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
@@ -48,7 +47,8 @@ final class FoldBenchmark {
         switch (arguments[1]) {
             case "delta" -> measureDeltaFold(directory);
             case "scattered" -> measureScatteredFolds(directory);
-            default -> throw new IllegalArgumentException("mode=%s, expected delta or scattered".formatted(arguments[1]));
+            default ->
+                throw new IllegalArgumentException("mode=%s, expected delta or scattered".formatted(arguments[1]));
         }
     }
 
@@ -85,8 +85,10 @@ final class FoldBenchmark {
             latencies.add(latency);
             shard.submitChange(change, false, () -> latency.complete(System.nanoTime() - dueNanos));
         }
-        long[] nanos = latencies.stream().mapToLong(CompletableFuture::join).sorted().toArray();
-        return "p50 %.1f ms, p99 %.1f ms".formatted(nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 99 / 100] / 1e6);
+        long[] nanos =
+                latencies.stream().mapToLong(CompletableFuture::join).sorted().toArray();
+        return "p50 %.1f ms, p99 %.1f ms"
+                .formatted(nanos[nanos.length / 2] / 1e6, nanos[nanos.length * 99 / 100] / 1e6);
     }
 
     private static long sumBaseBytes(Path directory) {
@@ -97,7 +99,8 @@ final class FoldBenchmark {
 
     private static void measureScatteredFolds(Path directory) {
         try (var volume = new FileVolume(directory)) {
-            var context = StorageContext.create(new SimulatedEventLoop(new Scheduler(1)), volume, StorageOptions.DEFAULT);
+            var context =
+                    StorageContext.create(new SimulatedEventLoop(new Scheduler(1)), volume, StorageOptions.DEFAULT);
             Base base = foldScatteredBlocks(context, Base.EMPTY);
             for (boolean isCached : List.of(true, false, true, false, true, false)) {
                 if (!isCached) {
@@ -106,7 +109,8 @@ final class FoldBenchmark {
                 long startNanos = System.nanoTime();
                 base = foldScatteredBlocks(context, base);
                 System.out.printf(
-                        "cached=%s: %.0f blocks/s%n", isCached, SCATTERED_BLOCK_COUNT * 1e9 / (System.nanoTime() - startNanos));
+                        "cached=%s: %.0f blocks/s%n",
+                        isCached, SCATTERED_BLOCK_COUNT * 1e9 / (System.nanoTime() - startNanos));
             }
         }
     }

@@ -40,7 +40,9 @@ class SeedingFoldTest {
             var blocks = TestBlocks.createData(address, CHUNK_BLOCK_COUNT, address + 1);
             expectedVersions.putAll(TestBlocks.decodeVersions(blocks));
             long index = fixture.getLog().getLastIndex() + 1;
-            fixture.getLog().append(new LogEntry(1, index, LayerCommand.createWrite(STAGING).encode(), blocks, true));
+            fixture.getLog()
+                    .append(new LogEntry(
+                            1, index, LayerCommand.createWrite(STAGING).encode(), blocks, true));
             fixture.getStore().recordBulkTransfer();
             fixture.sync();
             fixture.applyAll();

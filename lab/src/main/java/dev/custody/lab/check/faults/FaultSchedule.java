@@ -14,6 +14,8 @@ import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.local.Polling;
 import dev.custody.model.Protection;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +39,7 @@ public final class FaultSchedule {
     /** A restarted node can still be listed as in sync until its groups have noticed the restart. */
     private static final Duration REPAIR_CHECK_DELAY = Duration.ofSeconds(2);
 
+    private static final Duration REPAIR_DELAY = Duration.ofSeconds(15);
     private static final int REPLICA_COUNT = 3;
 
     private final LocalCluster cluster;
@@ -53,6 +56,19 @@ public final class FaultSchedule {
         this.history = history;
         this.random = new Random(seed);
         this.progressListener = progressListener;
+    }
+
+    /** Restarts all nodes with a {@code repair_delay} that {@link FaultKind#LATE_RETURN} outlasts. */
+    public void shortenRepairDelay() throws IOException {
+        cluster.stopAllProcesses();
+        for (String region : LocalCluster.REGIONS) {
+            for (LocalNode node : cluster.listNodes(region)) {
+                Path file = cluster.getLayout().getConfigurationFile(node.name());
+                String line = "repair_delay: %ds".formatted(REPAIR_DELAY.toSeconds());
+                Files.writeString(file, Files.readString(file).replaceFirst("repair_delay: .*", line));
+            }
+        }
+        cluster.startAllProcesses();
     }
 
     /** Injects each of {@code kinds}, in random order, and returns with every node running and the link healed. */
@@ -126,7 +142,8 @@ public final class FaultSchedule {
                     case PAUSE, ISOLATE -> random.nextInt(8000, 12_000);
                     case PAIR_CUT, UNLINK, SLOW_DISK -> random.nextInt(25_000, 35_000);
                     case WRONG_MTU, FAILING_DISK -> random.nextInt(60_000, 70_000);
-                    case KILL, WIPE, ROLLBACK, REGION_KILL, LINK_CUT -> random.nextInt(0, 12_000);
+                    case LATE_RETURN -> REPAIR_DELAY.toMillis() + random.nextInt(0, 12_000);
+                    case KILL, WIPE, INTERRUPTED_REPAIR, ROLLBACK, REGION_KILL, LINK_CUT -> random.nextInt(0, 12_000);
                 });
     }
 

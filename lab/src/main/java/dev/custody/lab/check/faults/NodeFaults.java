@@ -1,19 +1,25 @@
 package dev.custody.lab.check.faults;
 
+import dev.custody.cli.client.Deadline;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.local.Polling;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Applies one fault to nodes of a local cluster, and brings them back. */
 final class NodeFaults {
     private static final Duration SYNC_DELAY = Duration.ofSeconds(3);
+    private static final int INTERRUPTION_COUNT = 2;
+    private static final Duration IMAGE_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration IMAGE_POLL_INTERVAL = Duration.ofMillis(5);
 
     private final LocalCluster cluster;
 
@@ -61,7 +67,7 @@ final class NodeFaults {
         }
         cluster.killNodes(nodes.stream().map(LocalNode::name).toList());
         for (LocalNode node : nodes) {
-            if (kind == FaultKind.WIPE || kind == FaultKind.ROLLBACK) {
+            if (kind == FaultKind.WIPE || kind == FaultKind.INTERRUPTED_REPAIR || kind == FaultKind.ROLLBACK) {
                 Commands.runCommand("rm", "-r", node.dataDirectory().toString());
             }
             if (kind == FaultKind.ROLLBACK) {
@@ -69,10 +75,42 @@ final class NodeFaults {
             }
         }
         Polling.sleepFor(duration);
+        if (kind == FaultKind.INTERRUPTED_REPAIR) {
+            for (LocalNode node : nodes) {
+                interruptImages(node);
+            }
+        }
         // Only the chosen nodes are started, so that one which exited by itself is noticed.
         for (LocalNode node : nodes) {
             cluster.startNode(node.name());
         }
+    }
+
+    private void interruptImages(LocalNode node) throws IOException {
+        for (int count = 0; count < INTERRUPTION_COUNT; count++) {
+            List<File> previousFiles = listImageFiles(node);
+            cluster.launchNode(node.name());
+            Deadline deadline = new Deadline(IMAGE_TIMEOUT);
+            while (previousFiles.containsAll(listImageFiles(node))) {
+                if (deadline.hasExpired()) {
+                    throw new IOException("node=%s received no image within %s".formatted(node.name(), IMAGE_TIMEOUT));
+                }
+                Polling.sleepFor(IMAGE_POLL_INTERVAL);
+            }
+            cluster.killNodes(List.of(node.name()));
+        }
+    }
+
+    private static List<File> listImageFiles(LocalNode node) {
+        return streamChildren(node.dataDirectory().toFile())
+                .flatMap(NodeFaults::streamChildren)
+                .filter(file ->
+                        file.getName().endsWith(".base") || file.getName().endsWith(".run"))
+                .toList();
+    }
+
+    private static Stream<File> streamChildren(File directory) {
+        return Stream.ofNullable(directory.listFiles()).flatMap(Stream::of);
     }
 
     private List<LocalNode> listUnreachableNodes(FaultKind kind, LocalNode node) {

@@ -10,6 +10,10 @@ public enum FaultKind {
     WIPE,
     /** SIGKILL of one node, which restarts with an earlier copy of its data directory. */
     ROLLBACK,
+    /** Like {@link #WIPE}, and the node is killed again several times while it receives images. */
+    INTERRUPTED_REPAIR,
+    /** SIGKILL of one node, which returns at about the time at which its replicas are replaced. */
+    LATE_RETURN,
     /** One node is cut off from its region, but not from clients or the peer region. */
     ISOLATE,
     /** One node is cut off from the next node of its region, and from nothing else. */
