@@ -67,6 +67,10 @@ codec proven to be the limit? So an idle link gets encoded chunks too. At 2% of 
 
 Real, cold JVMs then showed two more faults in `bench delta` at 100 Mb/s and 80 ms. A first backlog measured a tiny capacity, and MariaDB sent 27%.
 The latency of single chunks now raises the capacity at once, which gave 13.8% twice. SQLite still sent 11.6% in one run, so a first backlog must now last 0.9 s.
+SQLite then sent **8.3% in each of 20 verified runs,** or 1.02 times the offline result. Each took about 3 s. No faster link was measured with real nodes.
+
+The old rule fails the simulated slow reads, with 79 and 72 s. Its missed base was not reproduced in the simulator, at 8 to 60 MB/s and up to 10 s, nor
+in one run of 0.3.0 with MariaDB at 100 Mb/s. That run sent 13.4%, slightly less than this codec.
 
 ## References
 
