@@ -19,11 +19,15 @@ import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.HandoverStatus;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Reprotection;
+import dev.custody.model.ServerAction;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
+import dev.custody.model.ServerStatus;
 import dev.custody.node.NodeMessages;
 import dev.custody.replication.ReplicationMessage;
 import dev.custody.servers.DirectiveVersion;
@@ -115,6 +119,7 @@ final class MessageFuzzTest {
         var assignments =
                 List.of(new ServerMessage.Assignment(server, ServerMessage.Action.RUN, Map.of("data", id), id));
         var spec = new GroupSpec("g", 1, 1, GroupSpec.RpoPolicy.REPORT, Map.of(), List.of(server));
+        var handover = new HandoverStatus("r", HandoverStatus.Kind.LIVE, "a", HandoverStatus.Phase.PENDING, "");
         var range = new DamagedBlocks(1, 0, 1);
         var blocks = BlockBatch.create(List.of(new Extent(0, 1, false)), new byte[Blocks.BLOCK_BYTES]);
         return MessageSamples.captureMessages(
@@ -137,6 +142,19 @@ final class MessageFuzzTest {
                         new GroupMessage.SpaceReservation(id, 1, 1, false),
                         new GroupMessage.SpaceAnswer(1, -1, false, false),
                         new GroupMessage.ClientsQuery(1, "g"),
+                        new ServerMessage.LogQuery(1, "g", "db"),
+                        new ServerMessage.LogAnswer(1, new ServerLogs("a", "b")),
+                        new GroupMessage.Call(id, 1, new GroupRequest.ReadServerLogs("db")),
+                        new GroupMessage.Response(id, 1, new GroupReply.Logs(new ServerLogs("a", "b"))),
+                        new GroupMessage.Call(id, 1, new GroupRequest.ListServers()),
+                        new GroupMessage.Response(
+                                id,
+                                1,
+                                new GroupReply.Servers(
+                                        List.of(new ServerStatus("g", "db", "vm", "a", null, handover)), 1)),
+                        new GroupMessage.Call(
+                                id, 1, new GroupRequest.ChangeServer("db", ServerAction.MIGRATE, "a", "r", 1, false)),
+                        new GroupMessage.Response(id, 1, new GroupReply.ServerChanged("a")),
                         new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.AwaitAdmission(new Attachment(0, 512, 0, null), true)),
