@@ -11,6 +11,7 @@ import dev.custody.runtime.EventLoop;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -132,48 +133,22 @@ final class CreditAllocator {
         long outstandingBytes = shards.values().stream()
                 .mapToLong(ShardAccounts::getOutstandingBytes)
                 .sum();
+        List<GrantQueue> queues = TrafficClass.ALL.stream()
+                .map(trafficClass -> new GrantQueue(trafficClass, shardSelectors.computeIfAbsent(trafficClass, _ -> new FairSelector<>()), shards.values()))
+                .toList();
         while (true) {
-            TrafficClass trafficClass = classSelector.selectNext(TrafficClass.ALL, this::hasRequest);
+            TrafficClass trafficClass = classSelector.selectNext(TrafficClass.ALL, candidate -> queues.get(candidate.getIndex()).hasRequest());
             if (trafficClass == null || !capacity.hasRoom(outstandingBytes)) {
                 return trafficClass == null;
             }
-            outstandingBytes += grantChunk(trafficClass);
+            long byteCount = queues.get(trafficClass.getIndex()).grantChunk(capacity.getChunkBytes());
+            capacity.chargeTokens(byteCount);
+            classSelector.recordService(trafficClass, byteCount, trafficClass.getWeight());
+            outstandingBytes += byteCount;
         }
-    }
-
-    private long grantChunk(TrafficClass trafficClass) {
-        FairSelector<ShardAccounts> selector = shardSelectors.computeIfAbsent(trafficClass, _ -> new FairSelector<>());
-        ShardAccounts shard = requireNonNull(
-                trafficClass.isOrdered()
-                        ? findFirstInOrder(trafficClass)
-                        : selector.selectNext(shards.values(), candidate -> hasRequest(candidate, trafficClass)));
-        CreditAccount account = shard.getAccount(trafficClass);
-        long byteCount = Math.min(requireNonNull(account.findNextRequest()).byteCount(), capacity.getChunkBytes());
-        shard.addCredit(trafficClass, byteCount);
-        capacity.chargeTokens(byteCount);
-        selector.recordService(shard, byteCount, account.getWeight());
-        classSelector.recordService(trafficClass, byteCount, trafficClass.getWeight());
-        return byteCount;
-    }
-
-    private @Nullable ShardAccounts findFirstInOrder(TrafficClass trafficClass) {
-        ShardAccounts firstShard = null;
-        CreditRequest firstRequest = null;
-        for (ShardAccounts shard : shards.values()) {
-            CreditRequest request = shard.getAccount(trafficClass).findNextRequest();
-            if (request != null && (firstRequest == null || CreditRequest.ORDER.compare(request, firstRequest) < 0)) {
-                firstShard = shard;
-                firstRequest = request;
-            }
-        }
-        return firstShard;
     }
 
     private boolean hasRequest(TrafficClass trafficClass) {
-        return shards.values().stream().anyMatch(shard -> hasRequest(shard, trafficClass));
-    }
-
-    private static boolean hasRequest(ShardAccounts shard, TrafficClass trafficClass) {
-        return shard.getAccount(trafficClass).findNextRequest() != null;
+        return shards.values().stream().anyMatch(shard -> shard.getAccount(trafficClass).findNextRequest() != null);
     }
 }

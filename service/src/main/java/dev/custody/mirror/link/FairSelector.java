@@ -33,7 +33,7 @@ final class FairSelector<T> {
         finishTimes.remove(candidate);
     }
 
-    private double getStartTime(T candidate) {
+    double getStartTime(T candidate) {
         return Math.max(virtualTime, finishTimes.getOrDefault(candidate, virtualTime));
     }
 }
