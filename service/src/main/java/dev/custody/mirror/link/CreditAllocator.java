@@ -1,9 +1,6 @@
 package dev.custody.mirror.link;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.custody.mirror.link.LinkMessage.CreditGrant;
-import dev.custody.mirror.link.LinkMessage.CreditRequest;
 import dev.custody.mirror.link.LinkMessage.DemandReport;
 import dev.custody.mirror.link.LinkMessage.ResourceStatus;
 import dev.custody.model.NodeId;
@@ -14,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the region's sending direction among the shards that report to this node. It grants bytes rather than rates: a
@@ -134,10 +130,15 @@ final class CreditAllocator {
                 .mapToLong(ShardAccounts::getOutstandingBytes)
                 .sum();
         List<GrantQueue> queues = TrafficClass.ALL.stream()
-                .map(trafficClass -> new GrantQueue(trafficClass, shardSelectors.computeIfAbsent(trafficClass, _ -> new FairSelector<>()), shards.values()))
+                .map(trafficClass -> new GrantQueue(
+                        trafficClass,
+                        shardSelectors.computeIfAbsent(trafficClass, _ -> new FairSelector<>()),
+                        shards.values()))
                 .toList();
         while (true) {
-            TrafficClass trafficClass = classSelector.selectNext(TrafficClass.ALL, candidate -> queues.get(candidate.getIndex()).hasRequest());
+            TrafficClass trafficClass = classSelector.selectNext(
+                    TrafficClass.ALL,
+                    candidate -> queues.get(candidate.getIndex()).hasRequest());
             if (trafficClass == null || !capacity.hasRoom(outstandingBytes)) {
                 return trafficClass == null;
             }
@@ -149,6 +150,7 @@ final class CreditAllocator {
     }
 
     private boolean hasRequest(TrafficClass trafficClass) {
-        return shards.values().stream().anyMatch(shard -> shard.getAccount(trafficClass).findNextRequest() != null);
+        return shards.values().stream()
+                .anyMatch(shard -> shard.getAccount(trafficClass).findNextRequest() != null);
     }
 }

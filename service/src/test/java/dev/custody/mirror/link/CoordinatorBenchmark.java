@@ -46,13 +46,27 @@ final class CoordinatorBenchmark {
         long cpuNanos = 0;
         for (int millis = 0; millis < DURATION_SECONDS * 1000; millis++) {
             List<Runnable> deliveries = new ArrayList<>();
-            for (int index = millis % REPORT_INTERVAL_MILLIS; index < limitsByShard.length; index += REPORT_INTERVAL_MILLIS) {
+            for (int index = millis % REPORT_INTERVAL_MILLIS;
+                    index < limitsByShard.length;
+                    index += REPORT_INTERVAL_MILLIS) {
                 long[] limits = limitsByShard[index];
                 var request = new CreditRequest(5, index, requestBytes);
-                var report = new DemandReport(millis, 0, Arrays.stream(limits).sum(),
-                        listDemands(limits, GROUP_COUNT / limitsByShard.length, request), 80L, List.of(), listLoads(index, nodeCount), 80L);
-                var shardId = new CreditAllocator.ShardId(new NodeId("node" + index / Shards.COUNT, 1), index % Shards.COUNT);
-                deliveries.add(() -> allocator.handleReport(shardId, report, gigabitsPerSecond * 125_000_000L, nodeCount,
+                var report = new DemandReport(
+                        millis,
+                        0,
+                        Arrays.stream(limits).sum(),
+                        listDemands(limits, GROUP_COUNT / limitsByShard.length, request),
+                        80L,
+                        List.of(),
+                        listLoads(index, nodeCount),
+                        80L);
+                var shardId =
+                        new CreditAllocator.ShardId(new NodeId("node" + index / Shards.COUNT, 1), index % Shards.COUNT);
+                deliveries.add(() -> allocator.handleReport(
+                        shardId,
+                        report,
+                        gigabitsPerSecond * 125_000_000L,
+                        nodeCount,
                         grant -> Arrays.setAll(limits, grant.limitBytes()::get)));
             }
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
@@ -60,8 +74,10 @@ final class CoordinatorBenchmark {
             scheduler.runFor(Duration.ofMillis(1));
             cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
         }
-        long grantedBytes = Arrays.stream(limitsByShard).flatMapToLong(Arrays::stream).sum();
-        System.out.printf("node_count=%d request_bytes=%d granted_gbit_per_second=%.0f cores=%.3f%n",
+        long grantedBytes =
+                Arrays.stream(limitsByShard).flatMapToLong(Arrays::stream).sum();
+        System.out.printf(
+                "node_count=%d request_bytes=%d granted_gbit_per_second=%.0f cores=%.3f%n",
                 nodeCount, requestBytes, grantedBytes * 8e-9 / DURATION_SECONDS, cpuNanos / 1e9 / DURATION_SECONDS);
     }
 
@@ -70,7 +86,11 @@ final class CoordinatorBenchmark {
         return TrafficClass.ALL.stream()
                 .map(trafficClass -> {
                     int flowCount = trafficClass.includes(Precedence.createUnprotected(5, true)) ? unprotectedCount : 0;
-                    return new Demand(limits[trafficClass.getIndex()], (long) flowCount << 30, flowCount, Collections.nCopies(flowCount, request));
+                    return new Demand(
+                            limits[trafficClass.getIndex()],
+                            (long) flowCount << 30,
+                            flowCount,
+                            Collections.nCopies(flowCount, request));
                 })
                 .toList();
     }
