@@ -51,11 +51,13 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
 
     private ServerChangeView changeServer(ApiCall call) {
         boolean dryRun = call.getFlag(DRY_RUN);
-        ServerChangeRequest request = readRequest(call);
         String groupName = findGroupName(call);
+        ChangeScope scope = ChangeScope.createForServer(groupName);
+        call.checkNotSuperseded(scope);
+        ServerChangeRequest request = readRequest(call);
         String serverName = getServerName(call);
         long readLogIndex = readServers(groupName).logIndex();
-        call.beginChange(ChangeScope.createForServer(groupName, serverName));
+        call.beginChange(scope);
         var change = new GroupRequest.ChangeServer(
                 serverName, request.action(), request.toNode(), request.requestId(), readLogIndex, dryRun);
         String refusal =

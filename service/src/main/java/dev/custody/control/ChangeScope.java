@@ -39,10 +39,10 @@ public record ChangeScope(
         return new ChangeScope(Set.of(Kind.SPEC), Set.of(Kind.SPEC, Kind.CUSTODY), List.copyOf(groupNames), null);
     }
 
-    /** No group has the name {@code GROUP/SERVER}, so only another change of that server supersedes it. */
-    public static ChangeScope createForServer(String groupName, String serverName) {
+    /** For a handover, a migration or a restart of one of the group's servers. */
+    public static ChangeScope createForServer(String groupName) {
         return new ChangeScope(
-                Set.of(Kind.OTHER_JOB), Set.of(Kind.OTHER_JOB), List.of(groupName + "/" + serverName), null);
+                Set.of(Kind.OTHER_JOB), Set.of(Kind.CUSTODY, Kind.SPEC, Kind.OTHER_JOB), List.of(groupName), null);
     }
 
     /** For a request that knows no group of the job, because none is stored. */

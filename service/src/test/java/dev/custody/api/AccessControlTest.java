@@ -33,7 +33,11 @@ class AccessControlTest {
                 .filteredOn(route -> !route.method().equals(HandlerType.GET) && route.auditAction() == null)
                 .extracting(Route::path)
                 .containsExactlyInAnyOrder(
-                        "/v1/groups/query", "/v1/backups/query", "/v1/groups/{name}/pins", "/v1/groups/{name}/digest");
+                        "/v1/groups/query",
+                        "/v1/backups/query",
+                        "/v1/groups/{name}/pins",
+                        "/v1/groups/{name}/digest",
+                        "/v1/groups/{name}/servers/{server}/logs");
     }
 
     @ParameterizedTest
