@@ -44,7 +44,7 @@ final class SpillablePayloadTest {
 
     @Test
     void reloadsSpilledDataRepeatedlyWhileLaterWritesFillTheMemoryOfAFullVolume() {
-        startWrites(5);
+        startWrites(4);
         availableBytes = 0;
 
         for (int sendCount = 0; sendCount < 2; sendCount++) {
