@@ -42,6 +42,7 @@ Counted in `RangeRepairTest`, for a replica of 2,080 blocks in three layers, wit
 | One segment index of an undo run | 2,080 | 12 |
 
 `IncrementalCopyTest` replaces random ranges during its interrupted copies, and matched the reference in 300 seeds. `model/repair.pml` has no ranges.
+`FlippedBitIT` waited for the damaged checksum file to be deleted by a full copy. It now waits for the flipped byte to be restored in that file.
 
 ## Limits
 

@@ -57,7 +57,7 @@ class FlippedBitIT {
         LocalNode southPrimary = south.getPrimary();
         StoredByte checksum = flipChecksum(south, southPrimary, baseOffset);
         south.assertDiskContent();
-        awaitRebuild(south, southPrimary, checksum, baseOffset);
+        awaitRangeRepair(south, southPrimary, checksum, baseOffset);
 
         // From here on no client reads, so only the scrub can find the damage.
         flips = new ArrayList<>(flipBlocks(north, north.getFollower(), baseOffset, runOffset));
@@ -68,7 +68,7 @@ class FlippedBitIT {
         checksum = flipChecksum(south, southFollower, baseOffset);
         restartWithFrequentScrub();
         flips.forEach(StoredByte::awaitRepair);
-        awaitRebuild(south, southFollower, checksum, baseOffset);
+        awaitRangeRepair(south, southFollower, checksum, baseOffset);
 
         north.assertBackupContent(backupId);
         south.assertDiskContent();
@@ -172,8 +172,8 @@ class FlippedBitIT {
         assertThat(StoredByte.findBlock(primary, "{log,run}", block)).isNotEmpty();
     }
 
-    private static void awaitRebuild(TestGroup group, LocalNode node, StoredByte damagedByte, int offset) {
-        damagedByte.awaitFileDeletion();
+    private static void awaitRangeRepair(TestGroup group, LocalNode node, StoredByte damagedByte, int offset) {
+        damagedByte.awaitRepair();
         StoredByte.awaitBlock(node, "base", group.getBlock(offset));
         group.awaitInSyncReplicas();
     }
