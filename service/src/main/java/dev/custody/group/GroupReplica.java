@@ -158,11 +158,6 @@ final class GroupReplica implements StateMachine {
     }
 
     @Override
-    public @Nullable Long findMaxQueueMillis() {
-        return shard.branchBudget().findMaxQueueMillis();
-    }
-
-    @Override
     public TrafficClass getTrafficClass() {
         return state.getCustody().current().isActive() ? TrafficClass.FOREGROUND : TrafficClass.MIRROR;
     }

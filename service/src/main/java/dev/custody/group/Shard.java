@@ -84,6 +84,7 @@ public final class Shard {
                 context.regionNetwork(),
                 context.catalog(),
                 services.store(),
+                transfers.getIntake(),
                 (groupId, layers, encodedState) -> new GroupReplica(groupId, layers, encodedState, services));
         this.digests = new SnapshotDigests(services, replicaManager);
         this.chunkRelay = new ChunkRelay(context.regionNetwork(), replicaManager, transfers);
@@ -138,10 +139,7 @@ public final class Shard {
             case GroupMessage.CreditReturn credit -> handleCreditReturn(credit.offer());
             case GroupMessage.ClientsQuery query -> services.attachments().answerQuery(sender.name(), query);
             case GroupMessage.ClientsAnswer answer -> services.attachments().handleAnswer(sender.name(), answer);
-            case GroupMessage.RelayedChunk relayed -> {
-                chunkRelay.holdPayload(relayed.chunk());
-                deliverToPrimary(relayed.peerNode(), relayed.chunk());
-            }
+            case GroupMessage.RelayedChunk relayed -> deliverToPrimary(relayed.peerNode(), relayed.chunk());
             case GroupMessage.ForwardedQuery(String peerNode, CustodyQuery query) ->
                 deferReport(query, () -> deliverToPrimary(peerNode, query));
             case GroupMessage.SpaceReservation request ->

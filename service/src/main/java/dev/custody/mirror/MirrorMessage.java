@@ -4,6 +4,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Wire;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.LinkCredit;
 import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.transport.Message;
 import java.util.List;
@@ -65,6 +66,7 @@ public sealed interface MirrorMessage extends Message {
      * @param completed the target snapshot, in the last chunk only
      * @param sharing if not null, the chunk is sent to its entry node, which passes it to the standby's other replicas
      * @param freesSpace whether the rest of the delta frees more than it takes, so that it may use the standby's reserve
+     * @param creditClass its class in the standby's credit. Unlike its flow, which keeps the order, it can change in a transfer.
      */
     @Wire(8)
     record DeltaChunk(
@@ -79,7 +81,8 @@ public sealed interface MirrorMessage extends Message {
             @Wire(9) boolean bypassesLog,
             @Wire(10) @Nullable Snapshot completed,
             @Wire(15) @Nullable PayloadSharing sharing,
-            @Wire(16) boolean freesSpace)
+            @Wire(16) boolean freesSpace,
+            @Wire(20) TrafficClass creditClass)
             implements MirrorMessage {
         public DeltaChunk(
                 UUID groupId,
@@ -104,7 +107,8 @@ public sealed interface MirrorMessage extends Message {
                     bypassesLog,
                     completed,
                     null,
-                    false);
+                    false,
+                    TrafficClass.MIRROR);
         }
 
         @Override
@@ -148,7 +152,8 @@ public sealed interface MirrorMessage extends Message {
                     bypassesLog,
                     completed,
                     null,
-                    freesSpace);
+                    freesSpace,
+                    creditClass);
         }
     }
 
@@ -162,7 +167,7 @@ public sealed interface MirrorMessage extends Message {
     /**
      * The chunk that ends at {@code endAddress} has left the link. Only an acknowledgement says that it is stored.
      *
-     * @param syncMillis the longest recent sync among the group's replicas; null from a follower
+     * @param credit null from a follower
      * @param decodeMillis how long the chunk waited for its decoding, and for that of earlier arrivals
      */
     @Wire(11)
@@ -171,9 +176,12 @@ public sealed interface MirrorMessage extends Message {
             @Wire(2) UUID targetId,
             @Wire(3) long round,
             @Wire(4) long endAddress,
-            @Wire(5) @Nullable Long syncMillis,
+            @Wire(5) @Nullable ChunkCredit credit,
             @Wire(6) long decodeMillis)
             implements ChunkFeedback {}
+
+    /** {@code maxChunkBytes} is the uncompressed size that suits the credit of the group's followers. */
+    record ChunkCredit(@Wire(1) LinkCredit link, @Wire(2) int maxChunkBytes) {}
 
     /** A chunk could not be decoded, and its repetition must not refer to stored blocks. The acknowledgement of a gap follows. */
     @Wire(60)

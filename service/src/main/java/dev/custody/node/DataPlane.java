@@ -30,6 +30,7 @@ import dev.custody.replication.CopyReport;
 import dev.custody.replication.ReplicaManager;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.ShardLoops;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.security.NbdUrls;
 import dev.custody.security.NodeTls;
 import dev.custody.servers.ShardSupervisor;
@@ -66,6 +67,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
     private final Transport regionTransport;
     private final Transport linkTransport;
     private final List<CompletableFuture<ShardStore>> stores;
+    private final IntakeCredit intake = new IntakeCredit();
     private final LinkCoordinator linkCoordinator;
     private final ProcessDriver serverDriver;
     private final ShardInstruments instruments = new ShardInstruments();
@@ -215,6 +217,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 loop,
                 linkNetwork,
                 linkCoordinator.attachShard(shardIndex, loop, regionNetwork),
+                intake,
                 TransferOptions.DEFAULT,
                 EncoderResources.computeForMachine(
                         Runtime.getRuntime().availableProcessors(),

@@ -4,11 +4,12 @@ import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
-import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.CopyProbe;
 import dev.custody.replication.ReplicationMessage.DiscardCopy;
+import dev.custody.replication.ReplicationMessage.PayloadOffer;
+import dev.custody.replication.ReplicationMessage.PayloadProbe;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.runtime.CoalescedTask;
@@ -16,6 +17,8 @@ import dev.custody.storage.Changes;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaImport;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the local log equal to that of one term's primary, and applies the entries that are committed. */
@@ -28,14 +31,13 @@ final class Follower implements Role {
     private final long term;
     private final CoalescedTask ackTask;
     private final CoalescedTask applyTask;
-    private final PayloadJoiner joiner;
+    private final PayloadFetcher payloads;
     private long sessionId;
 
     /** The local log is known to equal the primary's up to this index. */
     private long matchIndex;
 
     private long durableMatchIndex;
-    private long syncMillis;
     private long commitIndex;
     private long confirmationRound;
     private int ackedPlacementVersion;
@@ -54,7 +56,11 @@ final class Follower implements Role {
         ackedPlacementVersion = replica.getPlacement().version();
         ackTask = new CoalescedTask(context.loop(), this::sendAck);
         applyTask = new CoalescedTask(context.loop(), this::applyEntries);
-        joiner = new PayloadJoiner(context, replica);
+        payloads = new PayloadFetcher(context, log, primaryNode);
+    }
+
+    PayloadFetcher getPayloads() {
+        return payloads;
     }
 
     NodeId getPrimaryNode() {
@@ -67,7 +73,7 @@ final class Follower implements Role {
         }
         if (message.sessionId() > sessionId) {
             abortImport();
-            joiner.discardMessages();
+            payloads.discardAllPayloads();
             sessionId = message.sessionId();
             // An aborted import never resumes within its session, so delayed chunks cannot replace the copy.
             if (message instanceof CopyOffer offer) {
@@ -79,8 +85,11 @@ final class Follower implements Role {
             }
         }
         if (message instanceof AppendEntries append) {
-            joiner.addAppend(append);
-            receiveJoinedEntries();
+            receiveEntries(append);
+        } else if (message instanceof PayloadOffer offer) {
+            payloads.receiveOffer(offer);
+        } else if (message instanceof PayloadProbe probe) {
+            payloads.receiveProbe(probe);
         } else if (copyReceiver == null) {
             rejectSession(log.getLastIndex(), false);
         } else if (message instanceof CopyChunk chunk) {
@@ -92,21 +101,9 @@ final class Follower implements Role {
         }
     }
 
-    void receivePayload(BulkPayload payload) {
-        if (payload.term() == term && payload.primaryBootId() == primaryNode.bootId()) {
-            joiner.addPayload(payload.index(), payload.blocks());
-            receiveJoinedEntries();
-        }
-    }
-
     @Override
     public void reconcileState() {
-        if (joiner.hasTimedOut()) {
-            if (joiner.isWaitingForPayload()) {
-                rejectSession(log.getLastIndex(), false);
-            }
-            joiner.discardMessages();
-        }
+        payloads.reconcileState();
         if (copyReceiver != null && copyReceiver.isAbandoned()) {
             abortImport();
         } else if (copyReceiver != null) {
@@ -117,6 +114,10 @@ final class Follower implements Role {
                 ackedPlacementVersion != replica.getPlacement().version()
                         && !replica.getPlacement().inSync().contains(context.localNode());
         boolean awaitsRepair = copy.isDamaged() && copyReceiver == null && damageAckTick != context.getTickCount();
+        if (awaitsAdmission) {
+            // A member that has left the in-sync set may get no further entries, and may need the space to return.
+            payloads.discardAllPayloads();
+        }
         if (awaitsAdmission || awaitsRepair) {
             damageAckTick = context.getTickCount();
             ackTask.scheduleRun();
@@ -125,7 +126,7 @@ final class Follower implements Role {
 
     @Override
     public boolean isSettled() {
-        return copyReceiver == null && joiner.isEmpty();
+        return copyReceiver == null && payloads.isEmpty();
     }
 
     boolean isReceivingImage() {
@@ -142,16 +143,9 @@ final class Follower implements Role {
     @Override
     public void close() {
         abortImport();
+        payloads.discardAllPayloads();
         ackTask.close();
         applyTask.close();
-    }
-
-    void receiveJoinedEntries() {
-        for (AppendEntries append = joiner.pollAppend(matchIndex);
-                append != null;
-                append = joiner.pollAppend(matchIndex)) {
-            receiveEntries(append);
-        }
     }
 
     private void receiveEntries(AppendEntries append) {
@@ -160,17 +154,24 @@ final class Follower implements Role {
             return;
         }
         matchIndex = Math.max(matchIndex, append.previousIndex());
+        Map<Long, Long> payloadSequencesByIndex = new HashMap<>();
+        append.references().forEach(reference -> payloadSequencesByIndex.put(reference.index(), reference.sequence()));
         for (LogEntry entry : append.entries()) {
-            if (!storeEntry(entry, append.commitIndex())) {
-                rejectSession(log.getLastIndex(), true);
+            if (!storeEntry(entry, payloadSequencesByIndex.get(entry.index()), append.commitIndex())) {
+                rejectSession(log.getLastIndex(), entry.index() <= copy.getAppliedIndex());
                 return;
             }
         }
+        payloads.discardPayloadsBefore(append.minPayloadSequence());
         commitIndex = Math.max(commitIndex, Math.min(append.commitIndex(), matchIndex));
         confirmationRound = Math.max(confirmationRound, append.confirmationRound());
         // The primary's commit index is meaningful only from the first entry of its term on.
         if (!copy.isComplete() && matchIndex >= append.commitIndex() && log.getTerm(matchIndex) == term) {
             copy.markComplete();
+        }
+        if (!append.entries().isEmpty() && !replica.getPlacement().inSync().contains(context.localNode())) {
+            // A catch-up's window follows the network, and must not take a slow sync for a queue.
+            ackTask.scheduleRun();
         }
         if (append.ackRequested()) {
             acknowledgeAfterSync(matchIndex);
@@ -195,16 +196,24 @@ final class Follower implements Role {
                 || (index >= log.getFirstIndex() - 1 && index <= log.getLastIndex() && log.getTerm(index) == entryTerm);
     }
 
-    /** Returns false if {@code entry} conflicts with an applied entry. */
-    private boolean storeEntry(LogEntry entry, long primaryCommitIndex) {
+    /** Returns false if {@code entry} conflicts with an applied entry, or refers to a payload that is not stored. */
+    private boolean storeEntry(LogEntry entry, @Nullable Long payloadSequence, long primaryCommitIndex) {
         if (!holdsEntry(entry.index(), entry.term())) {
             if (entry.index() <= copy.getAppliedIndex()) {
+                return false;
+            }
+            LocalPayload payload = payloadSequence == null ? null : payloads.takePayload(payloadSequence);
+            if (payloadSequence != null && payload == null) {
                 return false;
             }
             if (entry.index() <= log.getLastIndex()) {
                 log.truncateAfter(entry.index() - 1);
             }
-            log.append(entry);
+            if (payload == null) {
+                log.append(entry);
+            } else {
+                entry = payload.appendEntry(entry.term(), entry.index(), entry.command());
+            }
             if (entry.term() == term && entry.index() > primaryCommitIndex) {
                 copy.getStateMachine().recordUncommittedEntry(entry);
             }
@@ -237,9 +246,7 @@ final class Follower implements Role {
     }
 
     private void acknowledgeAfterSync(long index) {
-        long startMillis = context.loop().getMonotonicMillis();
         context.store().sync(replica.getGroupId(), () -> {
-            syncMillis = context.loop().getMonotonicMillis() - startMillis;
             durableMatchIndex = index;
             ackTask.scheduleRun();
             applyTask.scheduleRun();
@@ -257,8 +264,7 @@ final class Follower implements Role {
                 confirmationRound,
                 ackedPlacementVersion,
                 copy.isDamaged(),
-                0,
-                Math.max(syncMillis, context.outbox().getCreditDelayMillis(primaryNode)),
+                matchIndex,
                 copy.countDamagedBlocks());
         context.outbox().send(primaryNode, ack);
     }

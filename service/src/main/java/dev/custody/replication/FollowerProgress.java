@@ -4,11 +4,11 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.NodeId;
 import dev.custody.model.RepairProgress;
-import dev.custody.replication.PayloadTracker.Delivery;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
 import dev.custody.replication.ReplicationMessage.DiscardCopy;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import dev.custody.replication.ReplicationMessage.PayloadAck;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
@@ -34,7 +34,6 @@ final class FollowerProgress {
     private final GroupLog log;
     private final NodeId node;
     private final long startTick;
-    private final PayloadTracker payloads;
     private final CatchUpPacer pacer;
     private final RepairMeter meter;
     private long sessionId;
@@ -43,7 +42,6 @@ final class FollowerProgress {
     /** The previous session's copy, which retains the entries after its image until they have all been sent. */
     private @Nullable CopySender finishedCopy;
 
-    private long syncMillis;
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
@@ -68,7 +66,6 @@ final class FollowerProgress {
         pacer = new CatchUpPacer(log::estimateBytes, log::getLastIndex);
         meter = new RepairMeter(context.loop());
         startTick = context.getTickCount();
-        payloads = new PayloadTracker(context, node);
         startLogSession(log.getLastIndex());
     }
 
@@ -86,10 +83,6 @@ final class FollowerProgress {
 
     long getAckedConfirmationRound() {
         return logSender == null ? 0 : logSender.getAckedConfirmationRound();
-    }
-
-    long getSyncMillis() {
-        return syncMillis;
     }
 
     boolean hasReplied() {
@@ -167,31 +160,21 @@ final class FollowerProgress {
         } else if (message instanceof AppendAck ack && logSender != null) {
             damaged |= ack.damaged();
             damagedBlockCount = ack.damaged() ? ack.damagedBlockCount() : damagedBlockCount;
-            syncMillis = ack.syncMillis();
             long previousIndex = getMatchIndex();
             logSender.recordAck(ack);
             if (previousIndex > 0 && !primary.isRequired(node)) {
                 meter.addBytes(log.estimateBytes(previousIndex, getMatchIndex()));
             }
+        } else if (message instanceof PayloadAck ack && logSender != null) {
+            logSender.getPayloads().recordAck(ack);
         } else if (message instanceof CopyProgress progress && copySender != null) {
             meter.addBytes(copySender.recordProgress(progress));
         }
     }
 
-    Delivery chooseDelivery() {
-        return logSender != null && logSender.acceptsPayloads() ? payloads.chooseDelivery() : Delivery.INLINE;
-    }
-
-    PayloadTracker getPayloads() {
-        return payloads;
-    }
-
-    /** Resends the payloads that another follower, which has failed, may not have forwarded. */
-    void handleForwarderFailure() {
-        payloads.endFallback();
-        if (payloads.hasUnackedPayloads()) {
-            startLogSession(log.getLastIndex());
-        }
+    @Nullable
+    LogSender findLogSender() {
+        return logSender;
     }
 
     void sendUpdates() {
@@ -258,7 +241,6 @@ final class FollowerProgress {
     }
 
     private void handleRejection(RejectSession rejection) {
-        payloads.recordRejection();
         long previousIndex = Math.min(rejection.hintIndex(), log.getLastIndex());
         while (previousIndex >= log.getFirstIndex() - 1 && log.getTerm(previousIndex) > rejection.hintTerm()) {
             previousIndex--;
@@ -280,7 +262,7 @@ final class FollowerProgress {
     private void startLogSession(long previousIndex) {
         endSession();
         sessionId = primary.createSessionId();
-        logSender = new LogSender(context, primary, node, payloads, sessionId, previousIndex);
+        logSender = new LogSender(context, primary, node, sessionId, previousIndex);
     }
 
     private boolean isCatchingUp() {
@@ -297,7 +279,11 @@ final class FollowerProgress {
         }
         lastComparisonTick = context.getTickCount();
         long logBytes = store.estimateAvoidableLogBytes(getMatchIndex());
-        if (logBytes == 0 || logBytes > maxAvoidedLogBytes) {
+        if (logBytes == 0) {
+            return false;
+        } else if (logBytes > maxAvoidedLogBytes) {
+            // Otherwise another round would start once the catch-up itself had halved the log, and undo its progress.
+            maxAvoidedLogBytes = 0;
             return false;
         }
         maxAvoidedLogBytes = logBytes / 2;

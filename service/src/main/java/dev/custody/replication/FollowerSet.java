@@ -35,7 +35,7 @@ final class FollowerSet {
     private final Primary primary;
     private final SpaceShortage shortage;
     private final Map<NodeId, FollowerProgress> followers = new LinkedHashMap<>();
-    private final BulkReplication bulkReplication;
+    private final PayloadDistributor payloads;
     private List<NodeId> requiredMembers = List.of();
     private List<String> requestedSuccessorNames = List.of();
     private int observedVersion = -1;
@@ -45,7 +45,7 @@ final class FollowerSet {
         this.replica = replica;
         this.primary = primary;
         shortage = new SpaceShortage(context);
-        bulkReplication = new BulkReplication(context, primary, followers.values());
+        payloads = new PayloadDistributor(context, primary, followers.values());
     }
 
     boolean isRequired(NodeId node) {
@@ -164,14 +164,6 @@ final class FollowerSet {
                 .toList();
     }
 
-    long findMaxSyncMillis() {
-        long syncMillis = 0;
-        for (FollowerProgress follower : followers.values()) {
-            syncMillis = Math.max(syncMillis, follower.getSyncMillis());
-        }
-        return syncMillis;
-    }
-
     long findConfirmedRound() {
         return findRequiredMinimum(FollowerProgress::getAckedConfirmationRound);
     }
@@ -186,8 +178,8 @@ final class FollowerSet {
         return !isRequired(sender);
     }
 
-    BulkReplication getBulkReplication() {
-        return bulkReplication;
+    PayloadDistributor getPayloads() {
+        return payloads;
     }
 
     void sendUpdates() {
@@ -308,7 +300,6 @@ final class FollowerSet {
             if (!targets.contains(follower.getNode())) {
                 followers.remove(follower.getNode());
                 follower.close();
-                followers.values().forEach(FollowerProgress::handleForwarderFailure);
             }
         }
         targets.forEach(node -> followers.computeIfAbsent(node, _ -> new FollowerProgress(context, primary, node)));

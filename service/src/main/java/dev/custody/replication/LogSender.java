@@ -3,12 +3,17 @@ package dev.custody.replication;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
+import dev.custody.replication.ReplicationMessage.PayloadReference;
 import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +21,19 @@ import org.jspecify.annotations.Nullable;
  * entries reveal the gap, and the follower asks for a new session.
  */
 final class LogSender {
-    private static final int PROBE_TICKS = 2;
+    static final int PROBE_TICKS = 2;
 
     private static final int MAX_READ_BYTES = 2 << 20;
+
+    /** A catch-up of a few commands needs no credit, so thousands of idle groups return at once. */
+    private static final int MAX_UNMETERED_BYTES = 4 << 10;
 
     private final ReplicationContext context;
     private final Primary primary;
     private final GroupLog log;
     private final NodeId followerNode;
     private final PayloadTracker payloads;
+    private final NavigableMap<Long, IntakeCredit.Credit> creditsByLastIndex = new TreeMap<>();
     private final long sessionId;
     private long nextIndex;
     private long sentCommitIndex;
@@ -35,28 +44,36 @@ final class LogSender {
     private long ackedConfirmationRound;
     private int ackedPlacementVersion = -1;
     private PermitQueue.@Nullable Permit readPermit;
+    private IntakeCredit.@Nullable Credit catchUpCredit;
     private boolean streaming;
+
     private boolean reachedEnd;
     private boolean waitingForWindow;
     private boolean failed;
     private boolean closed;
 
     /** Probes whether the follower holds the entry at {@code previousIndex}, which is in the retained log. */
-    LogSender(
-            ReplicationContext context,
-            Primary primary,
-            NodeId followerNode,
-            PayloadTracker payloads,
-            long sessionId,
-            long previousIndex) {
+    LogSender(ReplicationContext context, Primary primary, NodeId followerNode, long sessionId, long previousIndex) {
         this.context = context;
         this.primary = primary;
         this.followerNode = followerNode;
-        this.payloads = payloads;
+        payloads = new PayloadTracker(context, followerNode);
         this.sessionId = sessionId;
         log = primary.getCopy().getLog();
         nextIndex = previousIndex + 1;
         sendAppend(List.of(), true);
+    }
+
+    NodeId getNode() {
+        return followerNode;
+    }
+
+    long getSessionId() {
+        return sessionId;
+    }
+
+    PayloadTracker getPayloads() {
+        return payloads;
     }
 
     long getMatchIndex() {
@@ -76,13 +93,8 @@ final class LogSender {
         return reachedEnd;
     }
 
-    /** Only the window bounds a follower that commits do not wait for, and payloads are outside it. */
-    boolean acceptsPayloads() {
-        return streaming && isAwaited();
-    }
-
     boolean isWaitingForWindow() {
-        return waitingForWindow;
+        return waitingForWindow || payloads.getUnansweredCount() > 0;
     }
 
     /** Returns whether the next entries to send are damaged. */
@@ -108,8 +120,11 @@ final class LogSender {
         ackedConfirmationRound = Math.max(ackedConfirmationRound, ack.confirmationRound());
         nextIndex = Math.max(nextIndex, matchIndex + 1);
         streaming |= matchIndex + 1 == nextIndex;
-        payloads.releasePayloads(matchIndex);
-        context.outbox().getCatchUpWindow(followerNode).recordSync(ack.syncMillis());
+        while (!creditsByLastIndex.isEmpty() && creditsByLastIndex.firstKey() <= ack.receivedIndex()) {
+            IntakeCredit.Credit credit = creditsByLastIndex.pollFirstEntry().getValue();
+            credit.recordArrival();
+            credit.releaseCredit();
+        }
     }
 
     /** Sends the entries, commit index and confirmation round that the follower has not been sent. */
@@ -134,6 +149,7 @@ final class LogSender {
     }
 
     void probeIfIdle() {
+        payloads.probeIfIdle();
         if (!isSettled() && context.getTickCount() - lastSendTick >= PROBE_TICKS) {
             sendAppend(List.of(), true);
         }
@@ -141,7 +157,9 @@ final class LogSender {
 
     void close() {
         closed = true;
-        payloads.releasePayloads(Long.MAX_VALUE);
+        payloads.close();
+        releaseUnusedCredit();
+        creditsByLastIndex.values().forEach(IntakeCredit.Credit::releaseCredit);
         releaseReadPermit();
     }
 
@@ -150,23 +168,32 @@ final class LogSender {
             reachedEnd = true;
         } else if (!waitingForWindow) {
             waitingForWindow = true;
-            if (log.isArchived(nextIndex)) {
-                readPermit = context.outbox().getReadPermits(followerNode).requestPermit(this::waitForWindow);
-            } else if (isAwaited() && !primary.mayHaveBlocksFrom(nextIndex)) {
-                // A command must not wait for other groups' data.
-                readEntries();
+            if (isAwaited() || log.estimateBytes(nextIndex - 1, log.getLastIndex()) <= MAX_UNMETERED_BYTES) {
+                startRead();
             } else {
-                waitForWindow();
+                catchUpCredit = context.intake()
+                        .requestSendCredit(
+                                context.loop(), followerNode.name(), getFlow(), MAX_READ_BYTES, this::startRead);
             }
         }
     }
 
-    private void waitForWindow() {
-        if (!isAwaited()) {
-            context.outbox()
-                    .getCatchUpWindow(followerNode)
-                    .setMaxQueueMillis(primary.getCopy().getStateMachine().findMaxQueueMillis());
+    private void startRead() {
+        if (log.isArchived(nextIndex)) {
+            readPermit = context.outbox().getReadPermits(followerNode).requestPermit(this::waitForWindow);
+        } else if (isAwaited() && !primary.mayHaveBlocksFrom(nextIndex)) {
+            // A command must not wait for other groups' data.
+            readEntries();
+        } else {
+            waitForWindow();
         }
+    }
+
+    private int getReadBytes() {
+        return catchUpCredit == null ? MAX_READ_BYTES : catchUpCredit.getByteCount();
+    }
+
+    private void waitForWindow() {
         context.outbox().runWhenWritable(followerNode, getFlow(), this::readEntries);
     }
 
@@ -177,7 +204,7 @@ final class LogSender {
     }
 
     /** Returns whether commits wait for this follower. */
-    private boolean isAwaited() {
+    boolean isAwaited() {
         return reachedEnd || primary.isRequired(followerNode);
     }
 
@@ -192,9 +219,10 @@ final class LogSender {
     private void readEntries() {
         if (!canSendEntries()) {
             endWaitForWindow();
+            releaseUnusedCredit();
             return;
         }
-        int maxBytes = computeReadBytes();
+        int maxBytes = getReadBytes();
         List<LogEntry> entries = log.readCachedEntries(nextIndex, maxBytes);
         if (entries.isEmpty()) {
             // Under continuous writes, the log has grown again whenever a read ends.
@@ -208,29 +236,22 @@ final class LogSender {
         }
     }
 
-    private int computeReadBytes() {
-        return isAwaited()
-                ? MAX_READ_BYTES
-                : (int) Math.min(
-                        MAX_READ_BYTES,
-                        context.outbox().getCatchUpWindow(followerNode).computeReadBytes());
-    }
-
     private void sendLoadedEntries(List<LogEntry> entries, boolean isLastRead) {
         endWaitForWindow();
         if (!canSendEntries()) {
-            return;
-        }
-        if (entries.getFirst().index() == nextIndex) {
+            releaseUnusedCredit();
+        } else if (entries.getFirst().index() == nextIndex) {
             sendEntries(entries);
             reachedEnd |= isLastRead;
         } else {
+            releaseUnusedCredit();
             requestWindow();
         }
     }
 
     private void handleDamage(CorruptDataException damage) {
         endWaitForWindow();
+        releaseUnusedCredit();
         if (!closed) {
             failed = true;
             primary.getCopy().markDamaged(damage);
@@ -238,12 +259,21 @@ final class LogSender {
     }
 
     private void sendEntries(List<LogEntry> entries) {
-        List<LogEntry> sentEntries = payloads.replaceWithReferences(entries);
-        sendAppend(sentEntries, true);
-        if (!isAwaited()) {
-            context.outbox().recordCatchUp(followerNode, sentEntries);
+        sendAppend(entries, true);
+        if (catchUpCredit != null) {
+            catchUpCredit.recordSend(
+                    entries.stream().mapToInt(Outbox::countBytes).sum());
+            creditsByLastIndex.put(nextIndex - 1, catchUpCredit);
+            catchUpCredit = null;
         }
         requestWindow();
+    }
+
+    private void releaseUnusedCredit() {
+        if (catchUpCredit != null) {
+            catchUpCredit.releaseCredit();
+            catchUpCredit = null;
+        }
     }
 
     private void endWaitForWindow() {
@@ -262,6 +292,15 @@ final class LogSender {
         sentCommitIndex = primary.getCommitIndex();
         sentConfirmationRound = primary.getConfirmationRound();
         lastSendTick = context.getTickCount();
+        List<PayloadReference> references = payloads.takeReferences(nextIndex + entries.size() - 1);
+        if (!references.isEmpty()) {
+            entries = new ArrayList<>(entries);
+            for (PayloadReference reference : references) {
+                int position = (int) (reference.index() - nextIndex);
+                LogEntry entry = entries.get(position);
+                entries.set(position, new LogEntry(entry.term(), entry.index(), entry.command(), null));
+            }
+        }
         for (LogEntry entry : entries) {
             // An entry can be applied while its message is on the way.
             if (entry.blocks() != null) {
@@ -278,7 +317,10 @@ final class LogSender {
                 sentCommitIndex,
                 sentConfirmationRound,
                 ackRequested,
-                payloads.listSharedPayloads(nextIndex, entries.size()));
+                references,
+                Math.min(
+                        payloads.getMinReferencedSequence(),
+                        primary.getPayloads().getMinPendingSequence()));
         if (ackRequested) {
             context.outbox().sendAppend(followerNode, getFlow(), append);
         } else {

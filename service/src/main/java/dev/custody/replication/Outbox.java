@@ -11,17 +11,15 @@ import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.FairQueue;
 import dev.custody.runtime.flow.Flow;
-import dev.custody.runtime.flow.TrafficClass;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.UUID;
 
 /**
@@ -38,7 +36,7 @@ final class Outbox {
     private static final int MAX_BACKGROUND_READ_COUNT = 4;
 
     private static final Duration MAX_PIGGYBACK_DELAY = Duration.ofMillis(10);
-    private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(5);
+    static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(5);
 
     private final EventLoop loop;
     private final Network network;
@@ -94,18 +92,6 @@ final class Outbox {
         return getChannel(destination).readPermits;
     }
 
-    CatchUpWindow getCatchUpWindow(NodeId destination) {
-        return getChannel(destination).catchUpWindow;
-    }
-
-    /** Counts {@code entries}, which have just been sent and which no commit waits for. */
-    void recordCatchUp(NodeId destination, List<LogEntry> entries) {
-        Channel channel = getChannel(destination);
-        channel.catchUpWindow.addEntries(
-                channel.uncreditedEntries.getSentByteCount(),
-                entries.stream().mapToLong(Outbox::countBytes).sum());
-    }
-
     /** Handles the flow control of a batch whose messages have been processed. */
     void recordBatch(NodeId sender, ReplicationBatch batch) {
         detector.recordTraffic(sender.name());
@@ -119,8 +105,6 @@ final class Outbox {
         // Another flow's batch may have waited for long, so its report can be older than the last one.
         if (batch.flow().isControl()) {
             recordAvailableBytes(sender, batch.availableBytes(), batch.extendedBytes());
-            channel.creditWithheldByDestination = batch.creditWithheld();
-            channel.catchUpWindow.recordCredit(channel.uncreditedEntries.getCreditedPrefixBytes());
             channel.runSenders();
         }
         if (batch.sentByteCount() > 0 && batch.flow().groupId() != null) {
@@ -159,13 +143,13 @@ final class Outbox {
         getChannel(destination).payloadByteCount += byteCount;
     }
 
-    /** Returns how long this node's store last delayed the credit for {@code sender}. */
-    long getCreditDelayMillis(NodeId sender) {
-        return getChannel(sender).creditDelayMillis;
+    /** Returns the payload size that {@code destination} last asked for. */
+    int getMaxPayloadBytes(NodeId destination) {
+        return getChannel(destination).maxPayloadBytes;
     }
 
-    boolean isCreditWithheldBy(NodeId destination) {
-        return getChannel(destination).creditWithheldByDestination;
+    void setMaxPayloadBytes(NodeId destination, int byteCount) {
+        getChannel(destination).maxPayloadBytes = byteCount;
     }
 
     void handleTick() {
@@ -183,12 +167,11 @@ final class Outbox {
         final FairQueue<Sender> senders = new FairQueue<>();
         final UncreditedEntries uncreditedEntries = new UncreditedEntries();
         final Map<UUID, AppendEntries> commitNotifications = new LinkedHashMap<>();
-        final CatchUpWindow catchUpWindow = new CatchUpWindow(loop);
         final PermitQueue readPermits = new PermitQueue(loop, MAX_BACKGROUND_READ_COUNT);
         long payloadByteCount;
+        int maxPayloadBytes = IntakeCredit.MIN_PAYLOAD_BYTES;
         long extendedBytes;
         long reportedLocalBytes;
-        boolean creditWithheldByDestination;
 
         /** Unlimited until the first report, which precedes the first acknowledgement. */
         long availableBytes = Long.MAX_VALUE;
@@ -196,14 +179,10 @@ final class Outbox {
         private final NodeId destination;
         private final CoalescedTask flushTask = new CoalescedTask(loop, this::flushBatch);
 
-        /** The senders whose turn came while {@link #catchUpWindow} was full. */
-        private final Queue<Sender> deferredCatchUps = new ArrayDeque<>();
-
         private final Map<UUID, Long> requestedByteCountByGroup = new LinkedHashMap<>();
         private List<ReplicaMessage> messages = new ArrayList<>();
         private List<Credit> unsentCredits = new ArrayList<>();
         private long requestedByteCount;
-        private long creditDelayMillis;
         private boolean creditWithheld;
         private boolean delayedFlushScheduled;
         private boolean runningSenders;
@@ -245,7 +224,6 @@ final class Outbox {
                             credits,
                             store.getAvailableBytes(),
                             batchMessages,
-                            creditWithheld,
                             store.getExtendedBytes(),
                             flow));
         }
@@ -270,22 +248,11 @@ final class Outbox {
                 return;
             }
             runningSenders = true;
-            while (uncreditedEntries.getByteCount() < WINDOW_BYTES) {
-                boolean mayCatchUp = catchUpWindow.hasRoom(uncreditedEntries.getByteCount());
-                while (mayCatchUp && !deferredCatchUps.isEmpty()) {
-                    senders.addItem(deferredCatchUps.element().flow(), deferredCatchUps.remove());
-                }
-                if (senders.isEmpty()) {
-                    break;
-                }
+            while (uncreditedEntries.getByteCount() < WINDOW_BYTES && !senders.isEmpty()) {
                 Sender sender = senders.removeHead(ENTRY_OVERHEAD_BYTES);
-                if (sender.flow().trafficClass() == TrafficClass.RECOVERY && !mayCatchUp) {
-                    deferredCatchUps.add(sender);
-                } else {
-                    long startByteCount = uncreditedEntries.getSentByteCount();
-                    sender.task().run();
-                    senders.chargeFlow(sender.flow(), uncreditedEntries.getSentByteCount() - startByteCount);
-                }
+                long startByteCount = uncreditedEntries.getSentByteCount();
+                sender.task().run();
+                senders.chargeFlow(sender.flow(), uncreditedEntries.getSentByteCount() - startByteCount);
             }
             runningSenders = false;
         }
@@ -294,22 +261,21 @@ final class Outbox {
             requestedByteCount = Math.max(requestedByteCount, byteCount);
             requestedByteCountByGroup.merge(groupId, byteCount, Math::max);
             if (!creditWithheld) {
-                returnCreditAfterSync(loop.getMonotonicMillis());
+                returnCreditAfterSync();
             }
         }
 
         /** Withheld credit slows the sender to the pace at which this node's store frees its log. */
-        private void returnCreditAfterSync(long requestMillis) {
+        private void returnCreditAfterSync() {
             creditWithheld = store.isBacklogged();
             if (creditWithheld) {
-                loop.schedule(BACKLOG_POLL_INTERVAL, () -> returnCreditAfterSync(requestMillis));
+                loop.schedule(BACKLOG_POLL_INTERVAL, this::returnCreditAfterSync);
                 return;
             }
             List<Credit> credits = new ArrayList<>(requestedByteCountByGroup.size());
             requestedByteCountByGroup.forEach((groupId, byteCount) -> credits.add(new Credit(groupId, byteCount)));
             requestedByteCountByGroup.clear();
             store.sync(() -> {
-                creditDelayMillis = loop.getMonotonicMillis() - requestMillis;
                 unsentCredits.addAll(credits);
                 flushTask.scheduleRun();
             });
@@ -324,7 +290,6 @@ final class Outbox {
                 });
             } else {
                 senders.clearItems();
-                deferredCatchUps.clear();
             }
         }
 

@@ -8,7 +8,7 @@ import java.util.UUID;
  * Describes blocks that reach the replicas before the primary has logged them.
  *
  * @param payloadId random, and never used for other blocks
- * @param entryNode the replica that receives the blocks from outside the region, and sends them to the other {@code nodes}
+ * @param entryNode the replica that receives the blocks from outside the region, and from which the other {@code nodes} get them
  * @param nodes the primary, then the followers
  */
 public record PayloadSharing(

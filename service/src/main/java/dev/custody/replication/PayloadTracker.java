@@ -1,110 +1,131 @@
 package dev.custody.replication;
 
 import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.PayloadAck;
+import dev.custody.replication.ReplicationMessage.PayloadOffer;
+import dev.custody.replication.ReplicationMessage.PayloadProbe;
 import dev.custody.replication.ReplicationMessage.PayloadReference;
-import dev.custody.storage.LogEntry;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** A primary's record of the payloads on their way to one follower, and of the deliveries that have failed. */
+/** The payloads that a primary has offered to one follower in one session. */
 final class PayloadTracker {
-    private static final Logger LOG = LoggerFactory.getLogger(PayloadTracker.class);
-
-    /** How long a failed delivery is avoided. Each retry may cost {@link PayloadJoiner#TIMEOUT_TICKS}. */
-    static final int FALLBACK_TICKS = 120;
-
-    /** How a bulk entry's blocks reach a follower. Each is the fallback of the previous one. */
-    enum Delivery {
-        /** In a payload that the followers forward to each other. */
-        FORWARDED,
-        /** In a payload for this follower alone. */
-        DIRECT,
-        /** Inside the entry, under the {@link Outbox}'s window. */
-        INLINE
-    }
-
-    private record SentPayload(int byteCount, @Nullable UUID sharedId) {}
-
     private final ReplicationContext context;
     private final NodeId node;
-    private final NavigableMap<Long, SentPayload> unackedByIndex = new TreeMap<>();
-    private Delivery fallback = Delivery.DIRECT;
-    private long fallbackEndTick;
+    private final Map<Long, PayloadOffer> offersBySequence = new HashMap<>();
+    private final NavigableMap<Long, PayloadOffer> unansweredOffers = new TreeMap<>();
+
+    /** The payloads that have arrived. Those that are answered are also stored. */
+    private final Set<Long> heldSequences = new HashSet<>();
+
+    /** Those of the entries that have been logged, and not sent yet. */
+    private final Deque<PayloadReference> references = new ArrayDeque<>(0);
+
+    private long progressTick;
 
     PayloadTracker(ReplicationContext context, NodeId node) {
         this.context = context;
         this.node = node;
     }
 
-    Delivery chooseDelivery() {
-        return context.outbox().isCreditWithheldBy(node) ? Delivery.INLINE : getDelivery();
+    boolean isOffered(long sequence) {
+        return offersBySequence.containsKey(sequence);
     }
 
-    /** Records that the entry at {@code index} needs only a reference. {@code sharedId} is null for a {@code BulkPayload}. */
-    void addPayload(long index, int byteCount, @Nullable UUID sharedId) {
-        unackedByIndex.put(index, new SentPayload(byteCount, sharedId));
-        context.outbox().addPayloadBytes(node, byteCount);
+    boolean isAnswered(long sequence) {
+        return isOffered(sequence) && !unansweredOffers.containsKey(sequence);
     }
 
-    /** Returns {@code entries} with a reference for each one whose payload has been sent. */
-    List<LogEntry> replaceWithReferences(List<LogEntry> entries) {
-        if (unackedByIndex.isEmpty()) {
-            return entries;
+    int getUnansweredCount() {
+        return unansweredOffers.size();
+    }
+
+    boolean isHeld(long sequence) {
+        return heldSequences.contains(sequence);
+    }
+
+    void sendOffer(PayloadOffer offer) {
+        if (unansweredOffers.isEmpty()) {
+            progressTick = context.getTickCount();
         }
-        return entries.stream()
-                .map(entry -> unackedByIndex.containsKey(entry.index()) ? PayloadJoiner.createReference(entry) : entry)
-                .toList();
+        offersBySequence.put(offer.sequence(), offer);
+        unansweredOffers.put(offer.sequence(), offer);
+        context.outbox().addPayloadBytes(node, offer.byteCount());
+        context.outbox().send(node, offer);
     }
 
-    List<PayloadReference> listSharedPayloads(long firstIndex, int entryCount) {
-        if (unackedByIndex.isEmpty()) {
-            return List.of();
+    void recordAck(PayloadAck ack) {
+        if (!unansweredOffers.containsKey(ack.sequence())) {
+            return;
         }
-        List<PayloadReference> references = new ArrayList<>();
-        unackedByIndex.subMap(firstIndex, firstIndex + entryCount).forEach((index, payload) -> {
-            if (payload.sharedId() != null) {
-                references.add(new PayloadReference(index, payload.sharedId()));
+        if (ack.sequence() == unansweredOffers.firstKey()) {
+            progressTick = context.getTickCount();
+        }
+        switch (ack.status()) {
+            case UNKNOWN ->
+                unansweredOffers.values().forEach(offer -> context.outbox().send(node, offer));
+            case ARRIVED -> heldSequences.add(ack.sequence());
+            case STORED -> {
+                heldSequences.add(ack.sequence());
+                unansweredOffers.remove(ack.sequence());
             }
-        });
-        return references;
-    }
-
-    boolean hasUnackedPayloads() {
-        return !unackedByIndex.isEmpty();
-    }
-
-    void endFallback() {
-        fallbackEndTick = 0;
-    }
-
-    /** Forgets the payloads up to {@code lastIndex}. */
-    void releasePayloads(long lastIndex) {
-        while (!unackedByIndex.isEmpty() && unackedByIndex.firstKey() <= lastIndex) {
-            SentPayload payload = unackedByIndex.pollFirstEntry().getValue();
-            context.outbox().addPayloadBytes(node, -payload.byteCount());
+            case REFUSED -> {
+                heldSequences.remove(ack.sequence());
+                unansweredOffers.remove(ack.sequence());
+            }
+        }
+        if (ack.maxPayloadBytes() > 0) {
+            context.outbox().setMaxPayloadBytes(node, ack.maxPayloadBytes());
         }
     }
 
-    /** Falls back by one step if the session that the follower rejected has unacknowledged payloads. */
-    void recordRejection() {
-        if (hasUnackedPayloads()) {
-            fallback = getDelivery() == Delivery.FORWARDED ? Delivery.DIRECT : Delivery.INLINE;
-            fallbackEndTick = context.getTickCount() + FALLBACK_TICKS;
-            LOG.info(
-                    "node={} rejected a session with payloadCount={} unacknowledged; falling back to delivery={}",
-                    node.name(),
-                    unackedByIndex.size(),
-                    fallback);
+    void probeIfIdle() {
+        if (!unansweredOffers.isEmpty() && context.getTickCount() - progressTick >= LogSender.PROBE_TICKS) {
+            progressTick = context.getTickCount();
+            PayloadOffer offer = unansweredOffers.firstEntry().getValue();
+            context.outbox()
+                    .send(node, new PayloadProbe(offer.groupId(), offer.term(), offer.sessionId(), offer.sequence()));
         }
     }
 
-    private Delivery getDelivery() {
-        return context.getTickCount() < fallbackEndTick ? fallback : Delivery.FORWARDED;
+    /** Records that the entry at {@code index} has the blocks of the payload with {@code sequence}. */
+    void addReference(long index, long sequence) {
+        if (isAnswered(sequence) && isHeld(sequence)) {
+            references.add(new PayloadReference(index, sequence));
+        }
+    }
+
+    /** Removes and returns the references up to {@code lastIndex}. */
+    List<PayloadReference> takeReferences(long lastIndex) {
+        List<PayloadReference> result = new ArrayList<>();
+        while (!references.isEmpty() && references.element().index() <= lastIndex) {
+            result.add(references.remove());
+        }
+        return result;
+    }
+
+    long getMinReferencedSequence() {
+        return references.isEmpty() ? Long.MAX_VALUE : references.element().sequence();
+    }
+
+    void removeOffer(long sequence) {
+        PayloadOffer offer = offersBySequence.remove(sequence);
+        if (offer != null) {
+            unansweredOffers.remove(sequence);
+            heldSequences.remove(sequence);
+            context.outbox().addPayloadBytes(node, -offer.byteCount());
+        }
+    }
+
+    void close() {
+        List.copyOf(offersBySequence.keySet()).forEach(this::removeOffer);
     }
 }

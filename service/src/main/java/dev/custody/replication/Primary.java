@@ -34,7 +34,6 @@ final class Primary implements Role, ReplicatedLog {
     private final CallbackQueue confirmationCallbacks = new CallbackQueue();
     private long syncRequestedIndex;
     private long durableIndex;
-    private long syncMillis;
     private long commitIndex;
     private long confirmationRound;
     private long requestedConfirmationRound;
@@ -93,23 +92,34 @@ final class Primary implements Role, ReplicatedLog {
 
     @Override
     public void append(byte[] command, @Nullable BlockBatch blocks) {
-        appendEntry(new LogEntry(term, log.getLastIndex() + 1, command, blocks));
+        if (closed) {
+            throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
+        }
+        LogEntry entry = getPayloads().tryAppendReference(log.getLastIndex() + 1, command, blocks);
+        if (entry == null) {
+            entry = new LogEntry(term, log.getLastIndex() + 1, command, blocks);
+            log.append(entry);
+        }
+        if (blocks != null) {
+            lastIndexWithBlocks = entry.index();
+        }
+        copy.getStateMachine().recordUncommittedEntry(entry);
+        progressTask.scheduleRun();
     }
 
     @Override
-    public void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
-        appendEntry(new LogEntry(term, log.getLastIndex() + 1, command, blocks, true));
-        followers.getBulkReplication().distributePayload(blocks, sharing);
+    public void replicatePayload(Payload payload, Runnable onReady) {
+        getPayloads().addPayload(payload, onReady);
+    }
+
+    @Override
+    public int getMaxPayloadBytes() {
+        return getPayloads().getMaxPayloadBytes();
     }
 
     @Override
     public List<String> listEntryNodes() {
-        return followers.getBulkReplication().listEntryNodes();
-    }
-
-    @Override
-    public long getMaxSyncMillis() {
-        return Math.max(syncMillis, followers.findMaxSyncMillis());
+        return getPayloads().listEntryNodes();
     }
 
     @Override
@@ -187,6 +197,7 @@ final class Primary implements Role, ReplicatedLog {
         followers.reconcileState(exclusive);
         if (copy.getAppliedIndex() < log.getLastIndex()
                 || isReadyToServe()
+                || !getPayloads().isEmpty()
                 || !leaseCallbacks.isEmpty()
                 || !confirmationCallbacks.isEmpty()) {
             progressTask.scheduleRun();
@@ -199,6 +210,7 @@ final class Primary implements Role, ReplicatedLog {
                 && copy.getAppliedIndex() == log.getLastIndex()
                 && leaseCallbacks.isEmpty()
                 && confirmationCallbacks.isEmpty()
+                && getPayloads().isEmpty()
                 && followers.isSettled();
     }
 
@@ -207,6 +219,7 @@ final class Primary implements Role, ReplicatedLog {
         closed = true;
         progressTask.close();
         followers.close();
+        getPayloads().close();
         if (serving) {
             copy.getStateMachine().stopPrimary();
         }
@@ -291,20 +304,16 @@ final class Primary implements Role, ReplicatedLog {
         return followers;
     }
 
-    long createSessionId() {
-        return ++lastSessionId;
+    PayloadDistributor getPayloads() {
+        return followers.getPayloads();
     }
 
-    private void appendEntry(LogEntry entry) {
-        if (closed) {
-            throw new IllegalStateException("groupId=%s: append after term=%d ended".formatted(getGroupId(), term));
-        }
-        log.append(entry);
-        if (entry.blocks() != null) {
-            lastIndexWithBlocks = entry.index();
-        }
-        copy.getStateMachine().recordUncommittedEntry(entry);
+    void scheduleProgress() {
         progressTask.scheduleRun();
+    }
+
+    long createSessionId() {
+        return ++lastSessionId;
     }
 
     /** Returns a round that no follower has been sent yet, so its acknowledgements are newer than this call. */
@@ -319,6 +328,7 @@ final class Primary implements Role, ReplicatedLog {
         startServingIfReady();
         advanceCommitIndex();
         copy.applyEntries(commitIndex, this::handleAppliedEntry, progressTask::scheduleRun);
+        getPayloads().advancePayloads();
         confirmationRound = requestedConfirmationRound;
         long confirmedRound = Math.min(confirmationRound, followers.findConfirmedRound());
         confirmationCallbacks.runCallbacks(confirmedRound);
@@ -364,9 +374,7 @@ final class Primary implements Role, ReplicatedLog {
         long lastIndex = log.getLastIndex();
         if (lastIndex > syncRequestedIndex) {
             syncRequestedIndex = lastIndex;
-            long startMillis = context.loop().getMonotonicMillis();
             context.store().sync(replica.getGroupId(), () -> {
-                syncMillis = context.loop().getMonotonicMillis() - startMillis;
                 durableIndex = lastIndex;
                 progressTask.scheduleRun();
             });

@@ -1,11 +1,12 @@
 package dev.custody.replication;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
-import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.LogReport;
+import dev.custody.replication.ReplicationMessage.PayloadRequest;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.ReplicaImport;
@@ -185,15 +186,9 @@ final class Replica {
         }
     }
 
-    void receivePayload(BulkPayload payload) {
+    void receivePayload(PayloadRequest request, @Nullable BlockBatch blocks) {
         if (role instanceof Follower follower) {
-            follower.receivePayload(payload);
-        }
-    }
-
-    void joinSharedPayloads() {
-        if (role instanceof Follower follower) {
-            follower.receiveJoinedEntries();
+            follower.getPayloads().receiveAnswer(request, blocks);
         }
     }
 

@@ -13,6 +13,8 @@ import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.replication.ReplicationMessage.LeaseRevoked;
 import dev.custody.replication.ReplicationMessage.LogReport;
+import dev.custody.replication.ReplicationMessage.PayloadEnd;
+import dev.custody.replication.ReplicationMessage.PayloadRequest;
 import dev.custody.replication.ReplicationMessage.PrimaryMessage;
 import dev.custody.replication.ReplicationMessage.RepairBlocks;
 import dev.custody.replication.ReplicationMessage.RepairDelay;
@@ -21,9 +23,9 @@ import dev.custody.replication.ReplicationMessage.RepairRequest;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.replication.ReplicationMessage.RevokeLease;
-import dev.custody.replication.ReplicationMessage.SharedPayload;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
@@ -61,7 +63,12 @@ public final class ReplicaManager {
     private List<String> failingNodes = List.of();
 
     public ReplicaManager(
-            EventLoop loop, Network network, Catalog catalog, ShardStore store, StateMachine.Factory factory) {
+            EventLoop loop,
+            Network network,
+            Catalog catalog,
+            ShardStore store,
+            IntakeCredit intake,
+            StateMachine.Factory factory) {
         this.network = network;
         this.factory = factory;
         var reconcileTask = new CoalescedTask(loop, () -> replicas.values().forEach(Replica::reconcileState));
@@ -76,8 +83,8 @@ public final class ReplicaManager {
                 detector,
                 new LeaseTable(loop, detector, outbox),
                 outbox,
-                new PayloadRouter(network),
-                new PayloadCache(detector::getTickCount),
+                new PayloadServer(network, detector::getTickCount),
+                intake,
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new PermitQueue(loop, MAX_CONCURRENT_COPY_COUNT),
                 new HandoverPacer(loop),
@@ -148,12 +155,9 @@ public final class ReplicaManager {
         return replica != null && replica.getRepairer().startRepair(cause);
     }
 
-    /** Keeps {@code blocks} for the log entry that may refer to them. */
-    public void holdPayload(UUID groupId, UUID payloadId, BlockBatch blocks) {
-        runOnReplica(groupId, replica -> {
-            context.payloadCache().addPayload(groupId, payloadId, blocks);
-            replica.joinSharedPayloads();
-        });
+    /** Keeps {@code blocks}, which have entered the region here, for the primary's offer. */
+    public void cachePayload(UUID payloadId, BlockBatch blocks) {
+        context.payloadServer().cachePayload(payloadId, blocks);
     }
 
     /** Returns whether this shard has stopped answering because its disk has. Thread-safe. */
@@ -161,13 +165,8 @@ public final class ReplicaManager {
         return health.isDiskHung();
     }
 
-    public long getHeldPayloadBytes() {
-        return context.payloadCache().getByteCount();
-    }
-
-    /** Returns one of the stripes that carry payloads to {@code nodeName}. Consecutive {@code selector}s use them in turn. */
-    public int openPayloadStripe(String nodeName, int selector) {
-        return context.payloadRouter().openStripe(nodeName, selector + 1);
+    public long getCachedPayloadBytes() {
+        return context.payloadServer().getCachedBytes();
     }
 
     private long countRemainingMembers(Placement placement) {
@@ -221,7 +220,7 @@ public final class ReplicaManager {
         boolean hasNewSuspect = context.detector().advanceTick();
         context.leases().removeReplacedBoots();
         context.outbox().handleTick();
-        context.payloadCache().evictPayloads();
+        context.payloadServer().evictPayloads();
         context.surveys().sendQueries();
         List<String> previousFailingNodes = failingNodes;
         failingNodes = context.catalog().listFailingNodes();
@@ -260,13 +259,14 @@ public final class ReplicaManager {
             context.surveys().answerQuery(sender, query);
         } else if (message instanceof CopyAnswer answer) {
             context.surveys().receiveAnswer(sender, answer);
+        } else if (message instanceof PayloadRequest request) {
+            context.payloadServer().answerRequest(sender.name(), request);
         } else if (message instanceof BulkPayload payload) {
-            context.payloadRouter().recordArrival(context.getTickCount());
-            context.payloadRouter().forwardPayload(payload);
-            runOnReplica(payload.groupId(), replica -> replica.receivePayload(payload));
-        } else if (message instanceof SharedPayload payload) {
-            context.payloadRouter().recordArrival(context.getTickCount());
-            holdPayload(payload.groupId(), payload.payloadId(), payload.blocks());
+            runOnReplica(
+                    payload.request().groupId(),
+                    replica -> replica.receivePayload(payload.request(), payload.blocks()));
+        } else if (message instanceof PayloadEnd end) {
+            runOnReplica(end.request().groupId(), replica -> replica.receivePayload(end.request(), null));
         }
     }
 

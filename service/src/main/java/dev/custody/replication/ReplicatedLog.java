@@ -3,7 +3,6 @@ package dev.custody.replication;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.RepairProgress;
 import dev.custody.storage.CorruptDataException;
-import dev.custody.storage.LogEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,17 +35,17 @@ public interface ReplicatedLog {
     void append(byte[] command, @Nullable BlockBatch blocks);
 
     /**
-     * Like {@link #append}, for an entry that {@link LogEntry#isBulk}. The caller must bound their uncommitted bytes.
-     *
-     * @param sharing how exactly these {@code blocks} have been sent to followers, if they have
+     * Stores {@code payload} on the replicas, and then runs {@code onReady}. If that appends an entry with the same
+     * {@link BlockBatch} instance, the followers get only a reference. Otherwise the payload is discarded. No entry waits
+     * for a payload meanwhile. The caller must bound their bytes.
      */
-    void appendBulk(byte[] command, BlockBatch blocks, @Nullable PayloadSharing sharing);
+    void replicatePayload(Payload payload, Runnable onReady);
+
+    /** Returns the payload size that suits the credit of every follower. */
+    int getMaxPayloadBytes();
 
     /** Lists the nodes for a {@link PayloadSharing}: this one, then the followers that take shared payloads now. */
     List<String> listEntryNodes();
-
-    /** Returns the longest among the replicas' last syncs of this group. */
-    long getMaxSyncMillis();
 
     /** Lists the live, undamaged in-sync followers, which can take the primary role. */
     List<String> listSuccessorNodes();

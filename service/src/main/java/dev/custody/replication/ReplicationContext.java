@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.model.NodeId;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.storage.ShardStore;
 import java.util.Set;
 
@@ -19,8 +20,8 @@ record ReplicationContext(
         FailureDetector detector,
         LeaseTable leases,
         Outbox outbox,
-        PayloadRouter payloadRouter,
-        PayloadCache payloadCache,
+        PayloadServer payloadServer,
+        IntakeCredit intake,
         PermitQueue importPermits,
         PermitQueue exportPermits,
         HandoverPacer handovers,

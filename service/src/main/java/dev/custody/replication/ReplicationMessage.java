@@ -62,7 +62,6 @@ public sealed interface ReplicationMessage extends Message {
      * The messages of one flow to one boot of a node, with the pair's flow control. All groups share the control flow.
      *
      * @param sentByteCount the entry bytes sent to this boot up to the flow's last entry; 0 if the sender needs no credit
-     * @param creditWithheld the sender's store is backlogged, so it must be sent no {@link BulkPayload}
      */
     @Wire(17)
     record ReplicationBatch(
@@ -71,7 +70,7 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(8) List<Credit> credits,
             @Wire(4) long availableBytes,
             @Wire(5) List<ReplicaMessage> messages,
-            @Wire(6) boolean creditWithheld,
+
             @Wire(7) long extendedBytes,
             @Wire(9) Flow flow)
             implements ReplicationMessage {
@@ -90,24 +89,28 @@ public sealed interface ReplicationMessage extends Message {
     record Credit(@Wire(1) UUID groupId, @Wire(2) long sentByteCount) {}
 
     /**
-     * The blocks of the bulk entry at {@code index}, whose {@link AppendEntries} carries only a reference.
+     * Grants credit for one payload to a node that holds it. A repetition is answered with a {@link PayloadEnd}.
      *
-     * @param term that of both the entry and its primary
-     * @param remainingNodes the followers to which the receiver forwards it, in order
+     * @param grantId random
      */
+    @Wire(280)
+    record PayloadRequest(
+            @Wire(1) UUID groupId,
+            @Wire(2) long sequence,
+            @Wire(3) UUID payloadId,
+            @Wire(4) long grantId,
+            @Wire(5) int stripeIndex,
+            @Wire(6) Flow payloadFlow)
+            implements ReplicationMessage {}
+
     @Wire(35)
     record BulkPayload(
-            @Wire(1) UUID groupId,
-            @Wire(2) long term,
-            @Wire(3) long index,
-            @Wire(4) long primaryBootId,
-            @Wire(5) List<String> remainingNodes,
-            @Wire(6) int stripeIndex,
-            @Wire(7) BlockBatch blocks)
-            implements ReplicationMessage {
+            @Wire(1) PayloadRequest request,
+            @Wire(2) int stripeIndex,
+            @Wire(3) BlockBatch blocks) implements ReplicationMessage {
         @Override
         public Flow getFlow() {
-            return new Flow(TrafficClass.RECOVERY, groupId);
+            return request.payloadFlow();
         }
 
         @Override
@@ -121,47 +124,28 @@ public sealed interface ReplicationMessage extends Message {
         }
 
         @Override
-        public BlockBatch getDetachedBlocks() {
-            return blocks;
-        }
-
-        /** Returns the message for the first of {@code remainingNodes}. */
-        BulkPayload createNextHop(int nextStripeIndex) {
-            List<String> laterNodes = List.copyOf(remainingNodes.subList(1, remainingNodes.size()));
-            return new BulkPayload(groupId, term, index, primaryBootId, laterNodes, nextStripeIndex, blocks);
+        public @Nullable BlockBatch getDetachedBlocks() {
+            return request.stripeIndex() == 0 ? null : blocks;
         }
     }
 
-    /** Blocks that a later {@link PayloadReference} may name. See {@link PayloadSharing}. */
-    @Wire(50)
-    record SharedPayload(
-            @Wire(1) UUID groupId,
-            @Wire(2) UUID payloadId,
-            @Wire(3) int stripeIndex,
-            @Wire(4) BlockBatch blocks) implements ReplicationMessage {
+    /** No {@link BulkPayload} for {@code request} follows on this connection. One that has not arrived is lost. */
+    @Wire(281)
+    record PayloadEnd(
+            @Wire(1) PayloadRequest request, @Wire(2) int stripeIndex) implements ReplicationMessage {
         @Override
         public Flow getFlow() {
-            return new Flow(TrafficClass.RECOVERY, groupId);
+            return request.payloadFlow();
         }
 
         @Override
         public int getStripeIndex() {
             return stripeIndex;
         }
-
-        @Override
-        public boolean hasValidChecksums() {
-            return blocks.hasValidChecksums();
-        }
-
-        @Override
-        public BlockBatch getDetachedBlocks() {
-            return blocks;
-        }
     }
 
-    /** The blocks of the entry at {@code index} are those of a {@link SharedPayload}. */
-    record PayloadReference(@Wire(1) long index, @Wire(2) UUID payloadId) {}
+    /** The entry at {@code index} is sent without its blocks, which are those of the {@link PayloadOffer} with {@code sequence}. */
+    record PayloadReference(@Wire(1) long index, @Wire(2) long sequence) {}
 
     /** Asks for a {@link LogReport} on each group, of which the receiver may hold no copy. */
     @Wire(90)
@@ -272,7 +256,59 @@ public sealed interface ReplicationMessage extends Message {
         long sessionId();
     }
 
-    /** Without entries, it carries a new {@code commitIndex} or {@code confirmationRound}, or probes the follower. */
+    /** Asks a follower to fetch a {@link Payload} from {@code holderNode}. {@code sequence} counts the payloads of the term. */
+    @Wire(282)
+    record PayloadOffer(
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long sequence,
+            @Wire(5) UUID payloadId,
+            @Wire(6) int byteCount,
+            @Wire(7) boolean isBulk,
+            @Wire(8) Flow payloadFlow,
+            @Wire(9) String holderNode)
+            implements PrimaryMessage {}
+
+    /** Names the oldest unanswered {@link PayloadOffer}, in case it or its answer was lost. */
+    @Wire(283)
+    record PayloadProbe(
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long sequence) implements PrimaryMessage {}
+
+    /** Answers a {@link PayloadOffer}. {@code maxPayloadBytes} suits the follower's credit, and is 0 if it fetched nothing. */
+    @Wire(284)
+    record PayloadAck(
+            @Wire(1) UUID groupId,
+            @Wire(2) long term,
+            @Wire(3) long sessionId,
+            @Wire(4) long sequence,
+            @Wire(5) Status status,
+            @Wire(6) int maxPayloadBytes)
+            implements FollowerMessage {
+        public enum Status {
+            /** The follower keeps the payload for the rest of the session, or until the log has passed it. */
+            @Wire(1)
+            STORED,
+            /** The entry must carry its blocks. */
+            @Wire(2)
+            REFUSED,
+            /** The offer has not arrived. */
+            @Wire(3)
+            UNKNOWN,
+            /** Other followers can fetch the payload from this one. Another answer follows. */
+            @Wire(4)
+            ARRIVED
+        }
+    }
+
+    /**
+     * Without entries, it carries a new {@code commitIndex} or {@code confirmationRound}, or probes the follower.
+     *
+     * @param minPayloadSequence no later entry of this session refers to a payload below it
+     */
     @Wire(24)
     record AppendEntries(
             @Wire(1) UUID groupId,
@@ -284,7 +320,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(7) long commitIndex,
             @Wire(8) long confirmationRound,
             @Wire(9) boolean ackRequested,
-            @Wire(10) List<PayloadReference> sharedPayloads)
+            @Wire(10) List<PayloadReference> references,
+            @Wire(11) long minPayloadSequence)
             implements PrimaryMessage {
         @Override
         public boolean hasValidChecksums() {
@@ -295,28 +332,13 @@ public sealed interface ReplicationMessage extends Message {
             }
             return true;
         }
-
-        AppendEntries withEntries(List<LogEntry> newEntries) {
-            return new AppendEntries(
-                    groupId,
-                    term,
-                    sessionId,
-                    previousIndex,
-                    previousTerm,
-                    newEntries,
-                    commitIndex,
-                    confirmationRound,
-                    ackRequested,
-                    sharedPayloads);
-        }
     }
 
     /**
      * The follower's log durably equals the primary's up to {@code matchIndex}.
      *
      * @param placementVersion the follower deletes its copy only on the evidence of a later version
-     * @param heldPayloadCount always 0; it reserves a released field number
-     * @param syncMillis the duration of the follower's last sync of this group, or of its last wait to return credit if that was longer
+     * @param receivedIndex like {@code matchIndex}, but not yet durable. It only returns credit.
      * @param damagedBlockCount the length of the ranges to which the damage is limited, or else 0
      */
     @Wire(25)
@@ -329,8 +351,7 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(6) long confirmationRound,
             @Wire(7) int placementVersion,
             @Wire(8) boolean damaged,
-            @Wire(9) int heldPayloadCount,
-            @Wire(10) long syncMillis,
+            @Wire(9) long receivedIndex,
             @Wire(15) long damagedBlockCount)
             implements FollowerMessage {}
 

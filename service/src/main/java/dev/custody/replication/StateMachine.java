@@ -4,7 +4,6 @@ import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /** The state that a group's log determines, on one replica. */
 public interface StateMachine {
@@ -29,11 +28,6 @@ public interface StateMachine {
     /** Returns whether the preferred replica, on {@code nodeName}, could do a primary's work as well as this one. */
     default boolean mayYieldTo(String nodeName) {
         return true;
-    }
-
-    /** Returns how long the entries for a lagging follower may queue in front of other groups' commits, or null for any time. */
-    default @Nullable Long findMaxQueueMillis() {
-        return null;
     }
 
     /** Returns the class of the entries that a commit waits for. */

@@ -5,9 +5,7 @@ import dev.custody.runtime.flow.Flow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +31,6 @@ final class UncreditedEntries {
     /** No group here is without a batch. */
     private final Map<UUID, GroupBatches> batchesByGroup = new LinkedHashMap<>();
 
-    private final SequencedSet<SentBatch> allBatches = new LinkedHashSet<>();
     private long sentByteCount;
     private long byteCount;
 
@@ -43,11 +40,6 @@ final class UncreditedEntries {
 
     long getSentByteCount() {
         return sentByteCount;
-    }
-
-    /** Returns how many of the bytes sent precede the oldest batch without credit. */
-    long getCreditedPrefixBytes() {
-        return allBatches.isEmpty() ? sentByteCount : allBatches.getFirst().startByteCount();
     }
 
     /** Returns the flow of the group's entries, or null if all have been credited. */
@@ -63,7 +55,6 @@ final class UncreditedEntries {
         GroupBatches group = batchesByGroup.computeIfAbsent(groupId, _ -> new GroupBatches(flow));
         group.batches.add(batch);
         group.isIdle = false;
-        allBatches.add(batch);
         byteCount += entryBytes;
         sentByteCount += entryBytes;
         return sentByteCount;
@@ -73,7 +64,6 @@ final class UncreditedEntries {
         batchesByGroup.computeIfPresent(credit.groupId(), (_, group) -> {
             while (!group.batches.isEmpty() && group.batches.element().endByteCount() <= credit.sentByteCount()) {
                 SentBatch batch = group.batches.remove();
-                allBatches.remove(batch);
                 byteCount -= batch.endByteCount() - batch.startByteCount();
             }
             return group.batches.isEmpty() ? null : group;

@@ -1,5 +1,6 @@
 package dev.custody.storage;
 
+import dev.custody.model.BlockBatch;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,6 +20,9 @@ public interface GroupLog {
 
     /** Appends the entry that follows {@link #getLastIndex}. */
     void append(LogEntry entry);
+
+    /** Makes {@code blocks} durable without delaying any sync. A restart discards them unless an entry refers to them. */
+    void storePayload(BlockBatch blocks, Consumer<StoredPayload> onDurable);
 
     /** Discards the entries after {@code index}, which is at least the applied index. */
     void truncateAfter(long index);

@@ -6,23 +6,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
-import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
+import dev.custody.replication.ReplicationMessage.PayloadAck;
+import dev.custody.replication.ReplicationMessage.PayloadOffer;
+import dev.custody.replication.ReplicationMessage.PayloadRequest;
 import dev.custody.replication.ReplicationMessage.RejectSession;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
-import dev.custody.replication.ReplicationMessage.SharedPayload;
 import dev.custody.runtime.flow.Flow;
-import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.runtime.flow.TrafficClass;
+import dev.custody.simulation.NetworkFabric;
 import dev.custody.storage.LogEntry;
-import dev.custody.transport.Message;
-import dev.custody.transport.Network;
+import dev.custody.storage.file.FileKind;
 import dev.custody.transport.WireCodec;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,14 +34,14 @@ class BulkPayloadTest extends GroupFixture {
     private static final int ENTRY_COUNT = 4;
 
     @Test
-    void sendsEachPayloadOnceFromThePrimaryAndOnlyReferencesOnTheControlConnection() {
+    void sendsEachPayloadOnceFromThePrimaryAndOnlyReferencesInTheLog() {
         var recorder = new MessageRecorder(region.getFabric());
 
         commitBulkWrites(40, 1);
 
         List<BulkPayload> payloads = recorder.listMessages(BulkPayload.class);
         assertThat(payloads).hasSize(80);
-        assertThat(payloads).filteredOn(BulkPayloadTest::requestsForwarding).hasSize(40);
+        assertThat(region.getFabric().countSentPayloads("n1")).isEqualTo(40);
         assertThat(payloads).extracting(BulkPayload::stripeIndex).containsOnly(1, 2, 3, 4);
         assertThat(listInlineEntries(recorder)).isEmpty();
         region.waitForConvergence();
@@ -65,18 +67,14 @@ class BulkPayloadTest extends GroupFixture {
 
         commitBulkWrites(ENTRY_COUNT, 1);
 
-        assertThat(recorder.listMessages(BulkPayload.class))
-                .hasSize(2 * ENTRY_COUNT)
-                .noneMatch(BulkPayloadTest::requestsForwarding);
+        assertThat(recorder.listMessages(BulkPayload.class)).hasSize(2 * ENTRY_COUNT);
         assertThat(listInSyncNames()).hasSize(3);
 
         region.getFabric().healPartitions();
-        region.getScheduler().runFor(FailureDetector.TICK_INTERVAL.multipliedBy(PayloadTracker.FALLBACK_TICKS));
+        region.getScheduler().runFor(FailureDetector.TICK_INTERVAL.multipliedBy(PayloadFetcher.FALLBACK_TICKS));
+        long initialCount = region.getFabric().countSentPayloads("n1");
         commitBulkWrites(ENTRY_COUNT, 1);
-
-        assertThat(recorder.listMessages(BulkPayload.class))
-                .filteredOn(BulkPayloadTest::requestsForwarding)
-                .hasSize(ENTRY_COUNT);
+        assertThat(region.getFabric().countSentPayloads("n1")).isEqualTo(initialCount + ENTRY_COUNT);
     }
 
     @Test
@@ -102,77 +100,80 @@ class BulkPayloadTest extends GroupFixture {
     }
 
     @Test
-    void sendsInlineToABackloggedFollower() {
+    void logsNoPayloadWhileAFollowerIsBacklogged() {
         region.getNode("n2").setBacklogged(true);
         region.commitWrites(groupId, 1);
         var recorder = new MessageRecorder(region.getFabric());
-
-        commitBulkWrites(ENTRY_COUNT, 1);
-        assertThat(listInlineEntries(recorder)).hasSize(ENTRY_COUNT);
+        int initialCount = history.getAcknowledgedCount();
+        long initialIndex = getPrimaryLog().getLastIndex();
+        region.submitBulkWrite(groupId);
+        runForSeconds(20);
+        assertThat(getPrimaryLog().getLastIndex()).isEqualTo(initialIndex);
 
         region.getNode("n2").setBacklogged(false);
         region.getScheduler().runFor(Duration.ofMillis(100));
-        commitBulkWrites(ENTRY_COUNT, 1);
-        assertThat(listInlineEntries(recorder)).hasSize(ENTRY_COUNT);
+        assertThat(history.getAcknowledgedCount()).isEqualTo(initialCount + 1);
+        assertThat(listInlineEntries(recorder)).isEmpty();
     }
 
     @Test
     void sendsAnInlineEntryWhoseBufferIsReleasedBeforeItArrives() {
-        region.getNode("n2").setBacklogged(true);
-        region.commitWrites(groupId, 1);
+        region.getFabric().setDropFilter(BulkPayload.class::isInstance);
+        commitBulkWrites(ENTRY_COUNT, 3);
         var recorder = new MessageRecorder(region.getFabric());
         long value = 1000;
         BlockBatch expectedBlocks = CheckedStateMachine.createBlocks(value);
         BlockBatch detachedBlocks = BlockBatch.joinParts(expectedBlocks.copyIndex(), expectedBlocks.retainData());
         ReplicaNode primary = region.getNode("n1");
 
-        primary.findStateMachine(groupId)
-                .getLog()
-                .appendBulk(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), detachedBlocks, null);
-        // Applying the entry can release the buffer at this point if commits do not wait for the follower.
-        primary.getLoop().execute(() -> {
-            assertThat(listInlineEntries(recorder)).hasSize(1);
-            detachedBlocks.releaseData();
+        ReplicatedLog log = primary.findStateMachine(groupId).getLog();
+        log.replicatePayload(new Payload(detachedBlocks, true, TrafficClass.RECOVERY, null), () -> {
+            log.append(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), detachedBlocks);
+            // Applying the entry can release the buffer at this point if commits do not wait for the follower.
+            primary.getLoop().execute(() -> {
+                assertThat(listInlineEntries(recorder)).hasSize(2);
+                detachedBlocks.releaseData();
+            });
         });
         runForSeconds(1);
 
         assertThat(listInlineEntries(recorder))
                 .extracting(entry -> entry.blocks().getBytes())
-                .containsExactly(expectedBlocks.getBytes());
+                .containsExactly(expectedBlocks.getBytes(), expectedBlocks.getBytes());
         region.waitForConvergence();
     }
 
     @Test
     void ignoresTheLatePayloadsOfAnEarlierTerm() {
-        List<Message> latePayloads = new ArrayList<>();
-        region.getFabric().setDropFilter(message -> message instanceof BulkPayload && latePayloads.add(message));
+        List<BulkPayload> latePayloads = new ArrayList<>();
+        region.getFabric()
+                .setDropFilter(message -> message instanceof BulkPayload payload && latePayloads.add(payload));
         for (int index = 0; index < ENTRY_COUNT; index++) {
             region.submitBulkWrite(groupId);
         }
-        region.getFabric().setDropFilter(BulkPayload.class::isInstance);
-        cutPower("n1", "n5");
+        region.waitUntil("the payloads are sent", () -> latePayloads.size() >= ENTRY_COUNT);
+        cutPower("n1");
         region.commitWrites(groupId, 1);
 
-        Network lateForwarder = region.getFabric()
-                .attachNode(new NodeId("n5", 1), new SimulatedEventLoop(region.getScheduler()), region.listNodeNames());
-        long term = getPlacement().term();
-        region.getFabric().setDropFilter(message -> message instanceof BulkPayload payload && payload.term() == term);
-        for (String nodeName : listInSyncNames()) {
-            latePayloads.forEach(payload -> lateForwarder.send(nodeName, payload));
-        }
+        // Both terms number their payloads from 0. Each payload of the new term is replaced with that of the old one.
+        BulkPayload latePayload = latePayloads.stream()
+                .filter(payload -> payload.request().sequence() == 0)
+                .findFirst()
+                .orElseThrow();
+        region.getFabric().setDropFilter(_ -> false);
+        region.getFabric().setMessageTransform(message -> message instanceof BulkPayload ? latePayload : message);
         commitBulkWrites(1, 3);
 
         startNodes("n1");
         region.waitForConvergence();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 200})
-    void sendsNoBlocksForAPayloadThatIsSharedBeforeOrAfterItsEntry(int followerDelayMillis) {
+    @Test
+    void sendsNoBlocksForAPayloadThatTheFollowersHold() {
         var recorder = new MessageRecorder(region.getFabric());
         int expectedCount = history.getAcknowledgedCount() + 1;
 
-        region.submitSharedWrite(groupId, name -> Duration.ofMillis(name.equals("n1") ? 100 : followerDelayMillis));
+        region.submitSharedWrite(groupId, name -> Duration.ofMillis(name.equals("n1") ? 100 : 0));
         region.getScheduler().runFor(Duration.ofMillis(300));
 
         assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
@@ -182,17 +183,63 @@ class BulkPayloadTest extends GroupFixture {
     }
 
     @Test
-    void commitsOnlyAfterResendingALostSharedPayload() {
+    void logsAnEntryOnlyAfterAFollowerHasFetchedTheMissingPayload() {
         int initialCount = history.getAcknowledgedCount();
-
+        long initialIndex = getPrimaryLog().getLastIndex();
+        region.getFabric().setDropFilter(PayloadRequest.class::isInstance);
         region.submitSharedWrite(groupId, name -> name.equals("n2") ? null : Duration.ZERO);
         runForSeconds(1);
-        assertThat(history.getAcknowledgedCount()).isEqualTo(initialCount);
+        assertThat(getPrimaryLog().getLastIndex()).isEqualTo(initialIndex);
 
-        runForSeconds(2);
+        region.getFabric().setDropFilter(_ -> false);
+        runForSeconds(1);
         assertThat(history.getAcknowledgedCount()).isEqualTo(initialCount + 1);
-        assertThat(listEntryNodes()).containsExactly("n1", "n3");
         region.waitForConvergence();
+    }
+
+    @Test
+    void commitsOtherEntriesWhileAPayloadIsOnItsWay() {
+        int expectedCount = history.getAcknowledgedCount() + 1;
+        region.getFabric().setDropFilter(PayloadRequest.class::isInstance);
+        region.submitBulkWrite(groupId);
+        region.submitWrite(groupId, 0);
+
+        region.getScheduler().runFor(Duration.ofMillis(50));
+
+        assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void deletesAPayloadThatIsNeverLoggedFromEveryReplica() {
+        var isReady = new AtomicBoolean();
+        getPrimaryLog()
+                .replicatePayload(
+                        new Payload(CheckedStateMachine.createBlocks(1), true, TrafficClass.RECOVERY, null), () -> {
+                            assertThat(countBulkFiles()).isEqualTo(3);
+                            isReady.set(true);
+                        });
+
+        region.waitUntil("the payload is stored", isReady::get);
+        region.waitUntil("the payload is deleted", () -> countBulkFiles() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {PayloadOffer.class, PayloadAck.class})
+    void repeatsLostOffersAndAnswers(Class<?> lostType) {
+        region.getFabric()
+                .setDropFilter(message -> message instanceof ReplicationBatch batch
+                        && batch.messages().stream().anyMatch(lostType::isInstance));
+        int expectedCount = history.getAcknowledgedCount() + 40;
+        for (int index = 0; index < 40; index++) {
+            region.submitBulkWrite(groupId);
+        }
+        runForSeconds(1);
+
+        var recorder = new MessageRecorder(region.getFabric());
+        runForSeconds(1);
+
+        assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
+        assertThat(listInlineEntries(recorder)).isEmpty();
     }
 
     @Test
@@ -201,8 +248,8 @@ class BulkPayloadTest extends GroupFixture {
         var sharing = new PayloadSharing(new UUID(0, value), "n2", listEntryNodes());
         sharing.nodes()
                 .forEach(name -> region.getNode(name)
-                        .holdPayload(groupId, sharing.payloadId(), CheckedStateMachine.createBlocks(value)));
-        region.getScheduler().runFor(FailureDetector.TICK_INTERVAL.multipliedBy(PayloadCache.EXPIRY_TICKS + 2));
+                        .cachePayload(sharing.payloadId(), CheckedStateMachine.createBlocks(value)));
+        region.getScheduler().runFor(FailureDetector.TICK_INTERVAL.multipliedBy(PayloadServer.EXPIRY_TICKS + 2));
         int expectedCount = history.getAcknowledgedCount() + 1;
 
         region.getNode("n1").findStateMachine(groupId).writeBulkValue(value, sharing);
@@ -222,22 +269,18 @@ class BulkPayloadTest extends GroupFixture {
 
     @Test
     void keepsTheSessionWhileAPayloadIsQueuedBehindOthers() {
-        cutPower("n5");
-        Network slowForwarder = region.getFabric()
-                .attachNode(new NodeId("n5", 1), new SimulatedEventLoop(region.getScheduler()), region.listNodeNames());
-        List<BulkPayload> payloads = new ArrayList<>();
-        region.getFabric().setDropFilter(message -> message instanceof BulkPayload payload && payloads.add(payload));
-        int expectedCount = history.getAcknowledgedCount() + ENTRY_COUNT;
-        for (int index = 0; index < ENTRY_COUNT; index++) {
+        commitBulkWrites(40, 1);
+        // The windows have grown, so payloads now queue for longer than PayloadFetcher.TIMEOUT_TICKS.
+        region.getFabric().setInboundQueue("n2", new NetworkFabric.InboundQueue(100_000, false));
+        var recorder = new MessageRecorder(region.getFabric());
+        int expectedCount = history.getAcknowledgedCount() + 300;
+        for (int index = 0; index < 300; index++) {
             region.submitBulkWrite(groupId);
         }
-        var recorder = new MessageRecorder(region.getFabric());
+        runForSeconds(30);
 
-        for (BulkPayload payload : payloads.reversed()) {
-            List.of("n2", "n3").forEach(name -> slowForwarder.send(name, payload.createNextHop(1)));
-            runForSeconds(1);
-        }
-
+        assertThat(recorder.listMessages(BulkPayload.class)).hasSize(600);
+        assertThat(listInlineEntries(recorder)).isEmpty();
         assertThat(recorder.listMessages(RejectSession.class)).isEmpty();
         assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
     }
@@ -246,20 +289,30 @@ class BulkPayloadTest extends GroupFixture {
     void refusesBulkBlocksWithAWrongChecksumInEveryMessage() {
         var blocks = BlockBatch.create(List.of(new Extent(0, 1, false)), new int[] {1}, new byte[Blocks.BLOCK_BYTES]);
         var append = new AppendEntries(
-                groupId, 1, 1, 0, 0, List.of(new LogEntry(1, 1, new byte[1], blocks, true)), 0, 0, true, List.of());
+                groupId, 1, 1, 0, 0, List.of(new LogEntry(1, 1, new byte[1], blocks, true)), 0, 0, true, List.of(), 0);
         var codec = new WireCodec(List.of(ReplicationMessage.class));
 
         assertThat(List.of(
-                        new BulkPayload(groupId, 1, 1, 1, List.of(), 1, blocks),
-                        new SharedPayload(groupId, new UUID(0, 1), 1, blocks),
-                        new ReplicationBatch(1, 0, List.of(), 0, List.of(append), false, 0, Flow.CONTROL)))
+                        new BulkPayload(new PayloadRequest(groupId, 1, new UUID(0, 1), 1, 1, Flow.CONTROL), 1, blocks),
+                        new ReplicationBatch(1, 0, List.of(), 0, List.of(append), 0, Flow.CONTROL)))
                 .map(codec::encodeMessage)
                 .allSatisfy(body ->
                         assertThatThrownBy(() -> codec.decodeMessage(body)).hasMessageContaining("checksum"));
     }
 
     private List<String> listEntryNodes() {
-        return region.getNode("n1").findStateMachine(groupId).getLog().listEntryNodes();
+        return getPrimaryLog().listEntryNodes();
+    }
+
+    private ReplicatedLog getPrimaryLog() {
+        return region.getNode("n1").findStateMachine(groupId).getLog();
+    }
+
+    private long countBulkFiles() {
+        return listInSyncNames().stream()
+                .flatMap(name -> region.getNode(name).getVolume().listFiles().stream())
+                .filter(FileKind.BULK::matchesName)
+                .count();
     }
 
     private void commitBulkWrites(int writeCount, int timeoutSeconds) {
@@ -269,10 +322,6 @@ class BulkPayloadTest extends GroupFixture {
         }
         runForSeconds(timeoutSeconds);
         assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
-    }
-
-    private static boolean requestsForwarding(BulkPayload payload) {
-        return !payload.remainingNodes().isEmpty();
     }
 
     private static List<LogEntry> listInlineEntries(MessageRecorder recorder) {

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.simulation.EqualChecksums;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
@@ -80,7 +81,10 @@ final class CheckedStateMachine implements StateMachine {
     }
 
     void writeBulkValue(long value, PayloadSharing sharing) {
-        appendValue(value, 0, (command, blocks) -> log.appendBulk(command, blocks, sharing));
+        BlockBatch blocks = createBlocks(value);
+        log.replicatePayload(
+                new Payload(blocks, true, TrafficClass.RECOVERY, sharing),
+                () -> appendValue(value, 0, (command, _) -> log.append(command, blocks)));
     }
 
     static BlockBatch createBlocks(long value) {

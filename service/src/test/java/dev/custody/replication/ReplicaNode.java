@@ -2,6 +2,7 @@ package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.CorruptDataException;
@@ -40,6 +41,7 @@ final class ReplicaNode {
                 region.getFabric().attachNode(nodeId, loop, region.listNodeNames()),
                 region.getCatalog().openView(name, loop),
                 store,
+                new IntakeCredit(),
                 (groupId, layers, encodedState) -> {
                     var stateMachine = new CheckedStateMachine(region.getHistory(groupId), layers, encodedState);
                     stateMachines.put(groupId, stateMachine);
@@ -52,8 +54,8 @@ final class ReplicaNode {
         loop.execute(manager::beginShutdown);
     }
 
-    void holdPayload(UUID groupId, UUID payloadId, BlockBatch blocks) {
-        manager.holdPayload(groupId, payloadId, blocks);
+    void cachePayload(UUID payloadId, BlockBatch blocks) {
+        manager.cachePayload(payloadId, blocks);
     }
 
     void setBacklogged(boolean isBacklogged) {

@@ -134,8 +134,7 @@ final class ReplicaRegion {
                     continue;
                 }
                 getNode(nodeName).getLoop().schedule(delay, () -> {
-                    getNode(nodeName)
-                            .holdPayload(groupId, sharing.payloadId(), CheckedStateMachine.createBlocks(value));
+                    getNode(nodeName).cachePayload(sharing.payloadId(), CheckedStateMachine.createBlocks(value));
                     if (nodeName.equals(node.getName()) && primary.isPrimary()) {
                         primary.writeBulkValue(value, sharing);
                     }

@@ -120,6 +120,7 @@ public final class NetworkFabric {
 
     private final Scheduler scheduler;
     private final WriteCreditOracle writeCreditOracle = new WriteCreditOracle();
+    private final PayloadCreditOracle payloadCreditOracle = new PayloadCreditOracle();
     private final Map<String, Endpoint> endpoints = new TreeMap<>();
     private final Map<RouteKey, Route> routes = new LinkedHashMap<>();
     private final Map<String, InboundQueue> inboundQueuesByNode = new HashMap<>();
@@ -234,6 +235,10 @@ public final class NetworkFabric {
         return lossProbability > 0 || routes.values().stream().anyMatch(route -> route.blocked || route.dropsMessages);
     }
 
+    public long countSentPayloads(String nodeName) {
+        return payloadCreditOracle.countUsedGrants(nodeName);
+    }
+
     public long getSentMessageCount() {
         return sentMessageCount;
     }
@@ -317,6 +322,7 @@ public final class NetworkFabric {
         private void sendCopy(String nodeName, Message message, UnaryOperator<Message> wrapper) {
             sentMessageCount++;
             writeCreditOracle.recordMessage(node, message);
+            payloadCreditOracle.recordMessage(node.name(), nodeName, message);
             Message copy = copyThroughCodec(WireCodec.copyIfDetached(messageTransform.apply(message)));
             if (copy.getDetachedBlocks() != null) {
                 // No receiver gets this copy, so none would recycle its buffer.

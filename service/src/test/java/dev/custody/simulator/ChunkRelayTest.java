@@ -11,7 +11,7 @@ import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.JobAction;
 import dev.custody.replication.PayloadSharing;
-import dev.custody.replication.ReplicationMessage.SharedPayload;
+import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.simulation.NetworkFabric;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,7 +115,7 @@ class ChunkRelayTest {
     }
 
     @ParameterizedTest
-    @ValueSource(classes = {RelayedChunk.class, SharedPayload.class})
+    @ValueSource(classes = {RelayedChunk.class, BulkPayload.class})
     void completesWhileEveryRelayedMessageIsLost(Class<?> lostType) {
         pair.north.region().getNetwork().setDropFilter(lostType::isInstance);
 

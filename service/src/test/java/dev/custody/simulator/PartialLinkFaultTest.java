@@ -124,7 +124,7 @@ final class PartialLinkFaultTest {
         assertThat(write).isNotDone();
     }
 
-    /** A report omits backlogged followers. A wrong MTU then cuts the primary off inside its region, but not on the link. */
+    /** A wrong MTU cuts the primary off inside its region, but not on the link. */
     @Test
     void holdsWritesAfterTheStandbySlowlyReplacesItsPrimaryUnderLoad() {
         pair.enableAutomaticTakeover(Duration.ofHours(1));
@@ -133,7 +133,6 @@ final class PartialLinkFaultTest {
                 .map(SimulatedNode::getName)
                 .toList();
         NetworkFabric network = pair.south.region().getNetwork();
-        network.setMessageTransform(PartialLinkFaultTest::markCreditWithheld);
         pair.writeBytes(pair.north, BLOCK_BYTES);
         pair.awaitMirrored();
         pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
@@ -425,21 +424,6 @@ final class PartialLinkFaultTest {
     static boolean carriesAppendAck(Message message) {
         return message instanceof ReplicationMessage.ReplicationBatch batch
                 && batch.messages().stream().anyMatch(ReplicationMessage.AppendAck.class::isInstance);
-    }
-
-    /** Returns the message as a node with a backlogged store would send it. */
-    private static Message markCreditWithheld(Message message) {
-        return message instanceof ReplicationMessage.ReplicationBatch batch
-                ? new ReplicationMessage.ReplicationBatch(
-                        batch.receiverBootId(),
-                        batch.sentByteCount(),
-                        batch.credits(),
-                        batch.availableBytes(),
-                        batch.messages(),
-                        true,
-                        batch.extendedBytes(),
-                        batch.flow())
-                : message;
     }
 
     private void injectFault(NodeFault fault) {

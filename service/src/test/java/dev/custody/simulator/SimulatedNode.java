@@ -15,6 +15,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.GroupRecovery;
 import dev.custody.replication.ReplicaManager;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -87,7 +88,8 @@ final class SimulatedNode {
                 new LinkCoordinator(loop, () -> linkBytesPerSecond).attachShard(0, loop, context.regionNetwork());
         TransferOptions options =
                 transferOptions.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
-        var transfers = new TransferScheduler(loop, context.linkNetwork(), flows, options, EncoderResources.SMALL);
+        var transfers = new TransferScheduler(
+                loop, context.linkNetwork(), flows, new IntakeCredit(), options, EncoderResources.SMALL);
         ShardStore store = DiskShardStore.open(loop, volume, storageOptions);
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
         loop.execute(shard::start);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Split groups stand down one after another, while all traffic to one of the losing region's nodes shares a slow queue. */
 final class SlowNodeResyncTest {
@@ -111,9 +110,6 @@ final class SlowNodeResyncTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the window that keeps the queue short for stand-downs shrinks for a delay that it does not cause",
-            withExceptions = AssertionError.class)
     void catchesUpBesideALongQueueWhileAnotherGroupIsSplit() {
         assertCatchUpCompletes(true, Duration.ZERO, Duration.ofSeconds(6), 100_000);
     }
@@ -211,7 +207,7 @@ final class SlowNodeResyncTest {
                 .containsOnly(Outcome.DONE);
     }
 
-    private static void createGroup(PairFixture pair, String groupName, boolean splitMirroring) {
+    static void createGroup(PairFixture pair, String groupName, boolean splitMirroring) {
         var spec = new GroupSpec(
                 groupName,
                 5,

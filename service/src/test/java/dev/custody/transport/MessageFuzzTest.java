@@ -127,6 +127,9 @@ final class MessageFuzzTest {
                 List.of(
                         new MirrorMessage.PlainChunkRequest(id, id, 1),
                         new MirrorMessage.QueryReceipt(id),
+                        new ReplicationMessage.PayloadProbe(id, 1, 1, 1),
+                        new ReplicationMessage.PayloadEnd(
+                                new ReplicationMessage.PayloadRequest(id, 1, id, 1, 1, TestNode.BULK_FLOW), 1),
                         new ReplicationMessage.RepairDelay(id, range),
                         new GroupMessage.Call(
                                 id,

@@ -4,28 +4,36 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkCredit;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.MirrorMessage.PlainChunkRequest;
 import dev.custody.model.BlockBatch;
+import dev.custody.replication.Payload;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.Failpoint;
+import dev.custody.runtime.flow.Flow;
+import dev.custody.runtime.flow.LinkCredit;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.Layers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Logs the chunks of one transfer in address order, and acknowledges what has committed. */
+/** Replicates the chunks of one transfer, logs them in address order, and acknowledges what has committed. */
 final class ChunkReceiver {
     /** A sender gives up a transfer before this time without a commit, and later starts it again. */
     private static final long COMMIT_TIMEOUT_MILLIS = 10_000;
 
     /** What the chunks are staged into. Its answers follow the proposed state, unless noted. */
     interface Target {
-        boolean isAcceptable(Delta delta);
+        /** {@code needsSpace} is false for a chunk that the replicas already hold. */
+        boolean isAcceptable(Delta delta, boolean needsSpace);
 
         /** Returns whether the data blocks of an acceptable delta fit. See {@link DeltaChunk#freesSpace}. */
         default boolean requestSpace(boolean freesSpace) {
@@ -48,6 +56,16 @@ final class ChunkReceiver {
 
     private record Arrival(String peerNode, DeltaChunk chunk) {}
 
+    /** A chunk on its way to the replicas. {@code dependentActions} run once it is logged. */
+    private static final class UnloggedChunk {
+        final Arrival arrival;
+        final List<Runnable> dependentActions = new ArrayList<>();
+
+        UnloggedChunk(Arrival arrival) {
+            this.arrival = arrival;
+        }
+    }
+
     private final PrimaryContext context;
     private final TransferScheduler transfers;
     private final Target target;
@@ -57,6 +75,8 @@ final class ChunkReceiver {
 
     /** Their receipts wait too, so that a store that is behind slows the senders as a slow link would. */
     private final Queue<Arrival> waitingArrivals = new ArrayDeque<>();
+
+    private final Deque<UnloggedChunk> unloggedChunks = new ArrayDeque<>(0);
 
     /** The last chunk given to the sequencer, without its blocks. The sequencer holds chunks of that delta only. */
     private @Nullable Arrival lastOffer;
@@ -96,7 +116,7 @@ final class ChunkReceiver {
         waitMeter.recordState(WaitReason.STAGING_BUDGET, waitingArrivals.size());
     }
 
-    /** Called when the primary stops, after which no commit is reported. */
+    /** Called when the primary stops, after which no chunk is logged. */
     void stop() {
         budget.releaseBytes();
     }
@@ -132,55 +152,103 @@ final class ChunkReceiver {
                         delta.targetId(),
                         chunk.round(),
                         chunk.endAddress(),
-                        context.getLog().getMaxSyncMillis(),
+                        grantCredit(chunk),
                         sequencer.getDecodeMillis()));
         lastOffer = new Arrival(arrival.peerNode(), chunk.withoutPayload());
-        long stagedAddress = target.getStagedAddress(delta);
+        long stagedAddress = getAcceptedAddress(delta);
         if (chunk.payload().isCompressed() && chunk.endAddress() > stagedAddress) {
             sendFeedback(arrival, new PlainChunkRequest(chunk.groupId(), delta.targetId(), chunk.round()));
         }
         boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
         if (gap || chunk.endAddress() <= stagedAddress) {
-            acknowledgeAfterCommit(lastOffer, stagedAddress, gap);
+            Arrival offer = lastOffer;
+            UnloggedChunk last = findLastUnloggedChunk(delta);
+            if (last == null) {
+                acknowledgeAfterCommit(offer, stagedAddress, gap);
+            } else {
+                last.dependentActions.add(() -> acknowledgeAfterCommit(offer, stagedAddress, gap));
+            }
         }
     }
 
-    /** Logs the held chunk that continues the staged address, and returns whether there was one. */
+    private ChunkCredit grantCredit(DeltaChunk chunk) {
+        LinkCredit credit = transfers
+                .getIntake()
+                .grantLinkCredit(
+                        context.getLoop().getMonotonicMillis(),
+                        new Flow(chunk.creditClass(), chunk.groupId()),
+                        chunk.payload().getByteCount(),
+                        chunk.completed() != null);
+        return new ChunkCredit(credit, context.getLog().getMaxPayloadBytes());
+    }
+
+    private @Nullable UnloggedChunk findLastUnloggedChunk(Delta delta) {
+        UnloggedChunk last = unloggedChunks.peekLast();
+        return last != null && last.arrival.chunk().delta().equals(delta) ? last : null;
+    }
+
+    /** Returns the staged address that will result from the unlogged chunks. */
+    private long getAcceptedAddress(Delta delta) {
+        UnloggedChunk last = findLastUnloggedChunk(delta);
+        return last == null
+                ? target.getStagedAddress(delta)
+                : last.arrival.chunk().endAddress();
+    }
+
+    /** Replicates the held chunk that continues the accepted address, and returns whether there was one. */
     private boolean stageNextChunk(Arrival offer) {
         Delta delta = offer.chunk().delta();
         // Custody can change while a chunk is held.
-        DeltaChunk chunk = isAcceptable(offer.chunk()) ? sequencer.pollChunk(target.getStagedAddress(delta)) : null;
+        DeltaChunk chunk = isAcceptable(offer.chunk()) ? sequencer.pollChunk(getAcceptedAddress(delta)) : null;
         if (chunk == null) {
             return false;
         }
         BlockBatch blocks = chunk.payload().blocks();
-        if (chunk.bypassesLog()) {
-            context.proposeBulk(target.createCommand(chunk), blocks, chunk.sharing());
+        var unlogged = new UnloggedChunk(new Arrival(offer.peerNode(), chunk));
+        unloggedChunks.add(unlogged);
+        lastStagingMillis = context.getLoop().getMonotonicMillis();
+        budget.addBytes(blocks.getByteCount());
+        if (unloggedChunks.size() == 1
+                && !chunk.bypassesLog()
+                && blocks.getByteCount() <= transfers.getMaxInlineBytes()) {
+            logChunk(unlogged);
         } else {
-            context.propose(target.createCommand(chunk), blocks);
+            var payload = new Payload(blocks, chunk.bypassesLog(), chunk.creditClass(), chunk.sharing());
+            context.getLog().replicatePayload(payload, () -> {
+                logChunk(unlogged);
+                stageChunks();
+            });
         }
-        if (chunk.completed() == null) {
-            acknowledgeAfterCommit(offer, chunk.endAddress(), false);
-        } else {
-            lastOffer = null;
-            context.getLog().runAfterCommit(() -> target.sendState(offer.peerNode(), delta));
-        }
-        chargeUntilCommit(blocks.getByteCount());
         return true;
+    }
+
+    /** Custody and the staged delta can change while a chunk is replicated. The later chunks are then dropped with it. */
+    private void logChunk(UnloggedChunk unlogged) {
+        DeltaChunk chunk = unlogged.arrival.chunk();
+        Delta delta = chunk.delta();
+        var offer = new Arrival(unlogged.arrival.peerNode(), chunk.withoutPayload());
+        if (unlogged.equals(unloggedChunks.peek())) {
+            unloggedChunks.remove();
+            if (!target.isAcceptable(delta, false) || target.getStagedAddress(delta) != chunk.startAddress()) {
+                unloggedChunks.clear();
+                context.publish(() -> target.sendState(offer.peerNode(), delta));
+            } else {
+                context.propose(target.createCommand(chunk), chunk.payload().blocks());
+                if (chunk.completed() == null) {
+                    acknowledgeAfterCommit(offer, chunk.endAddress(), false);
+                    unlogged.dependentActions.forEach(Runnable::run);
+                } else {
+                    context.getLog().runAfterCommit(() -> target.sendState(offer.peerNode(), delta));
+                }
+            }
+        }
+        budget.addBytes(-chunk.payload().blocks().getByteCount());
     }
 
     private boolean isAcceptable(DeltaChunk chunk) {
         Delta delta = chunk.delta();
-        return target.isAcceptable(delta) && (!delta.equals(deltaWithData) || target.requestSpace(chunk.freesSpace()));
-    }
-
-    private void chargeUntilCommit(int byteCount) {
-        lastStagingMillis = context.getLoop().getMonotonicMillis();
-        budget.addBytes(byteCount);
-        context.getLog().runAfterCommit(() -> {
-            budget.addBytes(-byteCount);
-            stageChunks();
-        });
+        return target.isAcceptable(delta, true)
+                && (!delta.equals(deltaWithData) || target.requestSpace(chunk.freesSpace()));
     }
 
     private void acknowledgeAfterCommit(Arrival offer, long stagedAddress, boolean gap) {

@@ -5,11 +5,12 @@ import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.replication.ReplicaManager;
-import dev.custody.replication.ReplicationMessage.SharedPayload;
 import dev.custody.transport.Network;
 
-/** Passes a chunk that has entered the region at this node to the group's other replicas. It keeps no state. */
+/** Passes a chunk that has entered the region at this node to the group's primary. It keeps no state. */
 public final class ChunkRelay {
+    private static final int MAX_STRIPE_COUNT = 4;
+
     private final Network region;
     private final ReplicaManager replicas;
     private final TransferScheduler transfers;
@@ -20,32 +21,18 @@ public final class ChunkRelay {
         this.transfers = transfers;
     }
 
-    /** Sends a shared {@code chunk} to the primary, and its blocks to the followers. */
+    /** Sends a shared {@code chunk} to the primary, and keeps its blocks for the followers. */
     public void relayChunk(String peerNode, DeltaChunk chunk) {
         PayloadSharing sharing = chunk.sharing();
-        if (sharing == null) {
+        if (sharing == null || sharing.entryNode().equals(sharing.nodes().getFirst())) {
             return;
         }
-        for (String nodeName : sharing.nodes()) {
-            boolean isPrimary = nodeName.equals(sharing.nodes().getFirst());
-            if (!nodeName.equals(region.getLocalNode().name())) {
-                int stripeIndex = replicas.openPayloadStripe(nodeName, chunk.stripeIndex());
-                region.send(
-                        nodeName,
-                        isPrimary
-                                ? new RelayedChunk(peerNode, stripeIndex, chunk)
-                                : new SharedPayload(
-                                        chunk.groupId(),
-                                        sharing.payloadId(),
-                                        stripeIndex,
-                                        chunk.payload().blocks()));
-            }
-        }
-        holdPayload(chunk);
-        // An early receipt lets the followers get ahead of a slow primary, which reveals it. The limit bounds their
-        // memory.
-        if (!sharing.entryNode().equals(sharing.nodes().getFirst())
-                && replicas.getHeldPayloadBytes() < transfers.getStagingBudget().getMaxBytes()) {
+        String primaryName = sharing.nodes().getFirst();
+        int stripeIndex = region.openStripes(primaryName, chunk.stripeIndex() % MAX_STRIPE_COUNT + 2) - 1;
+        region.send(primaryName, new RelayedChunk(peerNode, stripeIndex, chunk));
+        replicas.cachePayload(sharing.payloadId(), chunk.payload().blocks());
+        // Beyond this limit the primary is behind, and its own receipts slow the sender.
+        if (replicas.getCachedPayloadBytes() < transfers.getStagingBudget().getMaxBytes()) {
             transfers
                     .getLink()
                     .send(
@@ -57,16 +44,6 @@ public final class ChunkRelay {
                                     chunk.endAddress(),
                                     null,
                                     0));
-        }
-    }
-
-    /** The primary holds a shared payload too, so that the progress of all replicas can be compared. */
-    public void holdPayload(DeltaChunk chunk) {
-        if (chunk.sharing() != null) {
-            replicas.holdPayload(
-                    chunk.groupId(),
-                    chunk.sharing().payloadId(),
-                    chunk.payload().blocks());
         }
     }
 }

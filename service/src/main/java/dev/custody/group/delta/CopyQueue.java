@@ -88,7 +88,7 @@ public final class CopyQueue {
         this.context = context;
         this.channel = channel;
         this.budget = budget;
-        this.slot = new TransferSlot(transfers, channel, budget);
+        this.slot = new TransferSlot(transfers, channel);
     }
 
     /**

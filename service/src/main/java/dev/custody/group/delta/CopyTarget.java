@@ -144,12 +144,13 @@ final class CopyTarget implements ChunkReceiver.Target {
     }
 
     @Override
-    public boolean isAcceptable(Delta delta) {
+    public boolean isAcceptable(Delta delta, boolean needsSpace) {
         BackupCopies.Incoming incoming = context.getProposed().getCopies().findIncoming(delta.targetId());
         return incoming != null
-                && (incoming.automatic()
-                        ? context.getSpace().hasSpareSpace(0)
-                        : context.getLog().requestSpace(1));
+                && (!needsSpace
+                        || (incoming.automatic()
+                                ? context.getSpace().hasSpareSpace(0)
+                                : context.getLog().requestSpace(1)));
     }
 
     /** The copy's layer has the content of its base above the staged address. */

@@ -62,6 +62,10 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
 
     /** An empty branch starts only if all the peer's changes fit. A stand-down has reserved the space for its own. */
     public boolean canBranchGrow(GroupState state) {
+        return canBranchGrow(state, true);
+    }
+
+    private boolean canBranchGrow(GroupState state, boolean needsSpace) {
         PeerBranch branch = state.getBranch();
         if (branch.getFork() == null
                 || branch.belongsToBackup()
@@ -69,10 +73,11 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
             return false;
         }
         if (state.getCustody().demotion() != null) {
-            return branch.awaitsAdoption() && hasSpace();
+            return branch.awaitsAdoption() && (!needsSpace || hasSpace());
         }
         boolean isEmpty = branch.findSnapshot() == null && branch.findStaging() == null;
-        return state.usesSplitMirroring() && context.getSpace().hasSpareSpace(isEmpty ? peerDivergedBytes : 0);
+        return state.usesSplitMirroring()
+                && (!needsSpace || context.getSpace().hasSpareSpace(isEmpty ? peerDivergedBytes : 0));
     }
 
     /** One full member does not count: it refuses chunks only until it has left the in-sync set. */
@@ -161,11 +166,11 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     }
 
     @Override
-    public boolean isAcceptable(Delta delta) {
+    public boolean isAcceptable(Delta delta, boolean needsSpace) {
         GroupState state = context.getProposed();
         SnapshotChain destination = state.findDeltaDestination();
         return destination != null
-                && allowsSender(state, delta)
+                && allowsSender(state, delta, needsSpace)
                 && destination.canStage(delta)
                 && !state.getBranch().supersedes(delta);
     }
@@ -178,7 +183,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
                         && context.getLog().getMinExtendedBytes() > 0);
     }
 
-    private boolean allowsSender(GroupState state, Delta delta) {
+    private boolean allowsSender(GroupState state, Delta delta, boolean needsSpace) {
         RegionCustody custody = state.getCustody();
         if (custody.current().isStandby()) {
             return custody.demotion() == null
@@ -186,11 +191,12 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         }
         if (custody.demotion() != null) {
             // A branch that the seal will adopt grows only under the custody that was checked, or a later one.
-            return canBranchGrow(state) && delta.epoch() >= custody.demotion().peerEpoch();
+            return canBranchGrow(state, needsSpace)
+                    && delta.epoch() >= custody.demotion().peerEpoch();
         }
         // A delta of an earlier epoch may be a delayed one from an abandoned history, so it can continue but not begin.
         Staging staging = state.getBranch().findStaging();
         boolean isStaged = staging != null && staging.delta().targetId().equals(delta.targetId());
-        return canBranchGrow(state) && (isStaged || delta.epoch() >= custody.getPeerEpoch());
+        return canBranchGrow(state, needsSpace) && (isStaged || delta.epoch() >= custody.getPeerEpoch());
     }
 }

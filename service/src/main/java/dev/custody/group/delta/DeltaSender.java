@@ -76,7 +76,7 @@ public final class DeltaSender {
             TransferScheduler transfers,
             BranchBudget budget) {
         this.context = context;
-        this.slot = new TransferSlot(transfers, channel, budget);
+        this.slot = new TransferSlot(transfers, channel);
         this.rules =
                 new DeltaRules(context, ageMillis, new ZeroDeltas(context.getLayers()), new FreeingDeltas(context));
         this.budget = budget;

@@ -22,7 +22,6 @@ import dev.custody.mirror.link.TrafficClass;
 import dev.custody.model.BlockBatch;
 import dev.custody.replication.PayloadSharing;
 import dev.custody.runtime.EventLoop;
-import dev.custody.runtime.flow.FollowerWindow;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
@@ -34,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Sends one delta to one node in address order, rewinding to the standby's checkpoint when a chunk was lost. */
 public final class DeltaTransfer implements Flow {
@@ -105,7 +103,7 @@ public final class DeltaTransfer implements Flow {
         this.link = shard.getLink();
         this.scheduler = shard.getFlowScheduler();
         this.path = shard.getPath(plan.peerNode());
-        this.window = new SendWindow(loop, scheduler, path);
+        this.window = new SendWindow(loop, scheduler, path, precedence);
         this.waitMeter = new WaitMeter(loop, shard.getWaitTimes());
         this.round = loop.getRandom().nextLong();
         this.roundStartAddress = startAddress;
@@ -134,6 +132,10 @@ public final class DeltaTransfer implements Flow {
         return remainingBlockCount * BLOCK_BYTES;
     }
 
+    SendWindow getWindow() {
+        return window;
+    }
+
     boolean bypassesLog() {
         return bypassesLog;
     }
@@ -155,29 +157,7 @@ public final class DeltaTransfer implements Flow {
     /** Takes effect with the shard's next report. */
     public void setPrecedence(Precedence newPrecedence) {
         precedence = newPrecedence;
-    }
-
-    /**
-     * A protected group's delta must not wait for the peer's {@code replicaNodes}, and its pacing bounds it. A background
-     * transfer has no share to lose, and always keeps a short queue while {@code maxQueueMillis} is not null.
-     */
-    void updateFollowers(List<String> replicaNodes, @Nullable Long maxQueueMillis) {
-        TrafficClass trafficClass = precedence.trafficClass();
-        if (maxQueueMillis == null || trafficClass == TrafficClass.PROTECTED) {
-            window.getFollowers().setWindows(List.of(), 0);
-        } else {
-            List<FollowerWindow> windows = replicaNodes.stream()
-                    .filter(nodeName -> !nodeName.equals(plan.peerNode()))
-                    .map(nodeName -> shard.getPath(nodeName).getFollowerWindow())
-                    .toList();
-            window.getFollowers()
-                    .setWindows(
-                            windows,
-                            trafficClass == TrafficClass.BACKGROUND
-                                    ? FollowerWindow.BACKGROUND_QUEUE_MILLIS
-                                    : maxQueueMillis);
-        }
-        window.updateFollowers(source.getReservedBytes());
+        window.setPrecedence(newPrecedence);
     }
 
     /** See {@link DeltaChunk#freesSpace}. */
@@ -200,7 +180,6 @@ public final class DeltaTransfer implements Flow {
                 case ChunkAcknowledgement acknowledgement -> handleAcknowledgement(acknowledgement);
                 case PlainChunkRequest _ -> plainEndAddress = Math.max(plainEndAddress, source.getNextAddress());
             }
-            window.updateFollowers(source.getReservedBytes());
         }
     }
 
@@ -246,7 +225,8 @@ public final class DeltaTransfer implements Flow {
                         bypassesLog,
                         null,
                         null,
-                        freesSpace));
+                        freesSpace,
+                        window.getCreditClass()));
         return true;
     }
 
@@ -259,7 +239,6 @@ public final class DeltaTransfer implements Flow {
     /** Ends the transfer. The standby keeps what it has staged. */
     public void close() {
         abandonChunks();
-        window.updateFollowers(0);
         scheduler.removeFlow(this);
         duplicates.close();
     }
@@ -280,12 +259,7 @@ public final class DeltaTransfer implements Flow {
     public long getSendableBytes() {
         return awaitsRepair || isPaused
                 ? 0
-                : Math.clamp(
-                        Math.min(
-                                window.getAvailableBytes() - source.getReservedBytes(),
-                                window.getFollowers().getAvailableBytes()),
-                        0,
-                        getUnsentBytes());
+                : Math.clamp(window.getAvailableBytes() - source.getReservedBytes(), 0, getUnsentBytes());
     }
 
     @Override
@@ -308,7 +282,6 @@ public final class DeltaTransfer implements Flow {
         int chunkBytes = window.prepareChunk(maxBytes, getUnsentBytes());
         int estimatedBytes = (int) Math.min(chunkBytes, getUnsentBytes());
         source.requestChunk(trafficClass, chunkBytes, estimatedBytes);
-        window.updateFollowers(source.getReservedBytes());
         hasStartedChunk = true;
         return estimatedBytes;
     }
@@ -335,8 +308,8 @@ public final class DeltaTransfer implements Flow {
         SentChunk chunk = window.recordReceipt(receipt.endAddress(), receipt.decodeMillis());
         int decodedBytes = chunk != null && chunk.chargedBytes() < chunk.byteCount() ? chunk.byteCount() : 0;
         shard.getEncodingBudget().recordDecoding(decodedBytes, receipt.decodeMillis());
-        if (receipt.syncMillis() != null) {
-            window.getFollowers().recordSync(receipt.syncMillis());
+        if (receipt.credit() != null) {
+            window.setCredit(receipt.credit());
         }
     }
 
@@ -345,11 +318,7 @@ public final class DeltaTransfer implements Flow {
         duplicates.setAcknowledgedAddress(stagedAddress);
         remainingBlockCount = Math.max(0, remainingBlockCount - acknowledgeChunks(stagedAddress));
         if (sharesPayloads) {
-            // A follower whose payload has timed out is no longer an entry node.
-            if (acknowledgement.entryNodes().size() < entryNodes.size()
-                    || window.getFollowers().isLate()) {
-                window.limitToCommitRate();
-            }
+
             entryNodes = acknowledgement.entryNodes();
         }
         SentChunk oldest = window.findOldestChunk();
@@ -390,7 +359,6 @@ public final class DeltaTransfer implements Flow {
                 chunk.chargedBytes(),
                 chunk.dataBlockCount(),
                 loop.getMonotonicMillis()));
-        window.updateFollowers(source.getReservedBytes());
         // Relayed chunks keep no order, so only a probe reveals their loss.
         long precedingAddress = ChunkRoutes.isRelayed(routeIndex)
                 ? roundStartAddress
@@ -410,7 +378,8 @@ public final class DeltaTransfer implements Flow {
                         bypassesLog,
                         completed,
                         routes.hasFollowers() ? createSharing(routes.getNodeName(routeIndex)) : null,
-                        freesSpace));
+                        freesSpace,
+                        window.getCreditClass()));
     }
 
     private List<StripeSet> listFollowerStripes() {

@@ -1,7 +1,12 @@
 package dev.custody.group.delta;
 
-import dev.custody.runtime.flow.FollowerWindow;
+import dev.custody.mirror.MirrorMessage.ChunkCredit;
+import dev.custody.runtime.flow.IntakeCredit;
+import dev.custody.runtime.flow.LinkCredit;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.transport.Network;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** What one shard's transfers to one node of the peer region share: stripes, a memory bound and a latency estimate. */
 final class PeerPath {
@@ -14,7 +19,11 @@ final class PeerPath {
 
     private final Network link;
     private final StripeSet stripes;
-    private final FollowerWindow followerWindow = new FollowerWindow();
+    private final Map<TrafficClass, LinkCredit> lastCredits = new EnumMap<>(TrafficClass.class);
+
+    private int maxChunkBytes = IntakeCredit.MIN_PAYLOAD_BYTES;
+
+    private boolean isUnmeasuredOrSlow;
     private long unacknowledgedBytes;
     private double latencyMillis;
 
@@ -27,9 +36,20 @@ final class PeerPath {
         return stripes;
     }
 
-    /** Returns the window for the groups in which this node is a follower. */
-    FollowerWindow getFollowerWindow() {
-        return followerWindow;
+    /** Returns the credit with which a new transfer starts. */
+    ChunkCredit getLastCredit(TrafficClass creditClass) {
+        return new ChunkCredit(lastCredits.computeIfAbsent(creditClass, LinkCredit::createInitial), maxChunkBytes);
+    }
+
+    /** Returns whether the node's last credit was for the smallest chunks. */
+    boolean isUnmeasuredOrSlow() {
+        return isUnmeasuredOrSlow;
+    }
+
+    void recordCredit(TrafficClass creditClass, ChunkCredit credit) {
+        lastCredits.put(creditClass, credit.link());
+        maxChunkBytes = credit.maxChunkBytes();
+        isUnmeasuredOrSlow = maxChunkBytes == IntakeCredit.MIN_PAYLOAD_BYTES;
     }
 
     long getAvailableBytes() {

@@ -1,10 +1,14 @@
 package dev.custody.group.delta;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.custody.mirror.MirrorMessage.ChunkCredit;
 import dev.custody.mirror.link.FlowScheduler;
+import dev.custody.mirror.link.LinkStatus;
+import dev.custody.mirror.link.Precedence;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.IntakeCredit;
+import dev.custody.runtime.flow.LinkCredit;
 import dev.custody.runtime.flow.RateEstimator;
+import dev.custody.runtime.flow.TrafficClass;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,20 +23,10 @@ final class SendWindow {
     /** What a transfer may have uncommitted beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
     private static final long MAX_QUEUED_BYTES = 56 << 20;
 
-    /** Keeps a queue below the 8 s after which a follower takes a payload for lost. See {@link #limitToCommitRate}. */
-    private static final long COMMIT_QUEUE_MILLIS = 2_000;
-
-    /** A late chunk delays the commit of all later ones, so commits come in bursts. */
-    private static final long COMMIT_RATE_INTERVAL_MILLIS = 10_000;
-
-    static final long INITIAL_WINDOW_BYTES = 4 << 20;
     private static final long RATE_INTERVAL_MILLIS = 250;
 
-    /**
-     * What a transfer may queue at its own nodes, beyond the link's delay. One that they limit then leaves room for the
-     * next in order. If it could fill the region's window, the region would take its rate for the link's.
-     */
-    private static final long NODE_QUEUE_MILLIS = 100;
+    /** The last chunk can exceed the window. */
+    private static final int MIN_CHUNKS_PER_WINDOW = 4;
 
     /** A stripe is opened in advance only if the transfer can fill it for this many round trips. */
     private static final int MIN_STRIPE_ROUND_TRIP_COUNT = 4;
@@ -41,55 +35,82 @@ final class SendWindow {
     record SentChunk(
             long endAddress, int routeIndex, int byteCount, int chargedBytes, int dataBlockCount, long sendMillis) {}
 
+    record Rate(PeerPath path, long bytesPerSecond) {}
+
+    private record UnreceivedChunk(SentChunk chunk, long receivedBytesAtSend) {}
+
     private final EventLoop loop;
     private final FlowScheduler scheduler;
     private final PeerPath path;
     private final ChunkRoutes routes;
     private final Deque<SentChunk> chunks = new ArrayDeque<>();
-    private final Map<Long, SentChunk> unreceivedChunksByEndAddress = new HashMap<>();
-    private final Map<Long, Long> receiptMillisByEndAddress = new HashMap<>();
-    private final FollowerShare followers;
+    private final Map<Long, UnreceivedChunk> unreceivedChunksByEndAddress = new HashMap<>();
     private final RateEstimator receipts = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final RateEstimator uncompressedReceipts = new RateEstimator(RATE_INTERVAL_MILLIS);
-    private final RateEstimator commits = new RateEstimator(COMMIT_RATE_INTERVAL_MILLIS);
-    private boolean followsCommitRate;
     private long unacknowledgedBytes;
     private long unreceivedBytes;
     private long receivedBytes;
     private double compressionRatio = 1;
+    private long bytesPerSecond;
+    private long inheritedBytesPerSecond;
     private long progressMillis;
+    private TrafficClass creditClass;
+    private ChunkCredit credit;
 
-    /** When the last acknowledged chunk and all before it had been received, so that its commit could begin. */
-    private long stagingMillis = Long.MIN_VALUE;
-
-    SendWindow(EventLoop loop, FlowScheduler scheduler, PeerPath path) {
+    SendWindow(EventLoop loop, FlowScheduler scheduler, PeerPath path, Precedence precedence) {
         this.loop = loop;
         this.scheduler = scheduler;
         this.path = path;
         this.routes = new ChunkRoutes(loop, path.getStripes());
-        this.followers = new FollowerShare(loop);
+        this.creditClass = toCreditClass(precedence);
+        this.credit = path.getLastCredit(creditClass);
     }
 
-    FollowerShare getFollowers() {
-        return followers;
-    }
-
-    /** Call it after every change of the chunks, and regularly. {@code reservedBytes} are about to be sent. */
-    void updateFollowers(long reservedBytes) {
-        if (isStalled()) {
-            followers.releaseAfterStall();
-        } else {
-            followers.setUncommittedBytes(unacknowledgedBytes + reservedBytes);
+    /** Starts at the rate that {@code previous} reached, if that was on the same path. */
+    void inheritRate(Rate previous) {
+        if (previous.path().equals(path)) {
+            inheritedBytesPerSecond = previous.bytesPerSecond();
+            bytesPerSecond = inheritedBytesPerSecond;
         }
     }
 
-    /**
-     * From now on, the queue grows only with the rate of commits. In front of a slow follower, {@link #MAX_QUEUED_BYTES} outlast
-     * the timeouts of payloads and probes, and are then sent twice. The limit is not the default, because it also slows a
-     * transfer whose commits take longer than {@link #COMMIT_QUEUE_MILLIS} for another reason.
-     */
-    void limitToCommitRate() {
-        followsCommitRate = true;
+    Rate getRate() {
+        return new Rate(path, bytesPerSecond);
+    }
+
+    TrafficClass getCreditClass() {
+        return creditClass;
+    }
+
+    void setPrecedence(Precedence precedence) {
+        if (creditClass != toCreditClass(precedence)) {
+            creditClass = toCreditClass(precedence);
+            credit = new ChunkCredit(path.getLastCredit(creditClass).link(), credit.maxChunkBytes());
+        }
+    }
+
+    void setCredit(ChunkCredit newCredit) {
+        credit = newCredit;
+        path.recordCredit(creditClass, newCredit);
+    }
+
+    private static TrafficClass toCreditClass(Precedence precedence) {
+        return switch (precedence.trafficClass()) {
+            case PROTECTED -> TrafficClass.MIRROR;
+            case UNPROTECTED, AGING -> TrafficClass.RECOVERY;
+            case BACKGROUND -> TrafficClass.BACKGROUND;
+        };
+    }
+
+    /** One chunk is always allowed, because its receipt brings new credit. */
+    private long computeMaxUnreceivedBytes() {
+
+        if (receivedBytes == 0 && creditClass != TrafficClass.MIRROR && path.isUnmeasuredOrSlow()) {
+            return IntakeCredit.MIN_PAYLOAD_BYTES;
+        }
+        return Math.max(
+                IntakeCredit.MIN_PAYLOAD_BYTES,
+                credit.link().burstBytes() + getCurrentBytesPerSecond() * getWindowMillis() / 1000);
     }
 
     ChunkRoutes getRoutes() {
@@ -112,12 +133,10 @@ final class SendWindow {
             return 0;
         }
         long delayMillis = scheduler.getLinkStatus().delayMillis();
-        long bytesPerSecond = receipts.getBytesPerSecond(loop.getMonotonicMillis());
-        long maxUnreceivedBytes = INITIAL_WINDOW_BYTES + bytesPerSecond * (delayMillis + NODE_QUEUE_MILLIS) / 1000;
-        long uncompressedLinkBytes =
-                uncompressedReceipts.getBytesPerSecond(loop.getMonotonicMillis()) * delayMillis / 1000;
-        long maxUnacknowledgedBytes = computeMaxQueuedBytes() + uncompressedLinkBytes;
-        long linkWindowBytes = (long) ((maxUnreceivedBytes - unreceivedBytes) * compressionRatio);
+
+        long uncompressedLinkBytes = (long) (getCurrentBytesPerSecond() * compressionRatio * delayMillis / 1000);
+        long maxUnacknowledgedBytes = MAX_QUEUED_BYTES + uncompressedLinkBytes;
+        long linkWindowBytes = (long) ((computeMaxUnreceivedBytes() - unreceivedBytes) * compressionRatio);
         long stripeWindowBytes = (long) (path.getStripes().getAvailableBytes() * compressionRatio);
         return Math.min(
                 Math.min(maxUnacknowledgedBytes - unacknowledgedBytes, linkWindowBytes),
@@ -127,7 +146,7 @@ final class SendWindow {
     /** Returns the rate of receipts if the window or the source limits it, after the window has had time to grow; otherwise 0. */
     long getNodeLimitedBytesPerSecond(long unsentBytes, boolean isSourceBusy) {
         boolean isLimited = unsentBytes > 0
-                && receivedBytes > INITIAL_WINDOW_BYTES
+                && receivedBytes > LinkCredit.MAX_BURST_BYTES
                 && (isSourceBusy || getInFlightBytes() * compressionRatio > 2 * Math.max(0, getAvailableBytes()));
         return isLimited ? receipts.getBytesPerSecond(loop.getMonotonicMillis()) : 0;
     }
@@ -140,7 +159,11 @@ final class SendWindow {
     /** Opens the stripes that the transfer is about to need, and returns the size of its next chunk. */
     int prepareChunk(int maxBytes, long unsentBytes) {
         long inFlightBytes = Math.min(path.getExpectedInFlightBytes(), unsentBytes / MIN_STRIPE_ROUND_TRIP_COUNT);
-        return (int) Math.min(followers.limitChunkBytes(maxBytes), routes.prepareChunk(inFlightBytes));
+        long maxChunkBytes = Math.clamp(
+                (long) (computeMaxUnreceivedBytes() * compressionRatio) / MIN_CHUNKS_PER_WINDOW,
+                IntakeCredit.MIN_PAYLOAD_BYTES,
+                credit.maxChunkBytes());
+        return (int) Math.min(Math.min(maxBytes, maxChunkBytes), routes.prepareChunk(inFlightBytes));
     }
 
     void addChunk(SentChunk chunk) {
@@ -149,34 +172,36 @@ final class SendWindow {
         }
         chunks.addLast(chunk);
         addUnacknowledgedBytes(chunk.byteCount());
-        unreceivedChunksByEndAddress.put(chunk.endAddress(), chunk);
+        unreceivedChunksByEndAddress.put(chunk.endAddress(), new UnreceivedChunk(chunk, receivedBytes));
         addUnreceivedBytes(chunk, chunk.chargedBytes());
     }
 
     /** Returns the chunk, unless it had a receipt. {@code decodeMillis} is no part of the link's delay. */
     @Nullable
     SentChunk recordReceipt(long endAddress, long decodeMillis) {
-        SentChunk chunk = unreceivedChunksByEndAddress.remove(endAddress);
-        if (chunk != null) {
-            receiptMillisByEndAddress.put(endAddress, loop.getMonotonicMillis());
-            addUnreceivedBytes(chunk, -chunk.chargedBytes());
-            receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
-            uncompressedReceipts.addBytes(loop.getMonotonicMillis(), chunk.byteCount());
-            compressionRatio = Math.max(
-                    1,
-                    (double) uncompressedReceipts.getBytes(loop.getMonotonicMillis())
-                            / Math.max(1, receipts.getBytes(loop.getMonotonicMillis())));
-            routes.recordReceipt(chunk.routeIndex(), chunk.chargedBytes());
-            routes.getStripes(chunk.routeIndex())
-                    .getSlowPathDetector()
-                    .recordReceipt(
-                            loop.getMonotonicMillis(),
-                            chunk,
-                            scheduler.getLinkStatus().chunkLatencyMillis());
-            receivedBytes += chunk.chargedBytes();
-            scheduler.recordDelivery(
-                    chunk.chargedBytes(), Math.max(0, loop.getMonotonicMillis() - chunk.sendMillis() - decodeMillis));
+        UnreceivedChunk unreceived = unreceivedChunksByEndAddress.remove(endAddress);
+        if (unreceived == null) {
+            return null;
         }
+        SentChunk chunk = unreceived.chunk();
+        addUnreceivedBytes(chunk, -chunk.chargedBytes());
+        receipts.addBytes(loop.getMonotonicMillis(), chunk.chargedBytes());
+        uncompressedReceipts.addBytes(loop.getMonotonicMillis(), chunk.byteCount());
+        compressionRatio = Math.max(
+                1,
+                (double) uncompressedReceipts.getBytes(loop.getMonotonicMillis())
+                        / Math.max(1, receipts.getBytes(loop.getMonotonicMillis())));
+        routes.recordReceipt(chunk.routeIndex(), chunk.chargedBytes());
+        routes.getStripes(chunk.routeIndex())
+                .getSlowPathDetector()
+                .recordReceipt(
+                        loop.getMonotonicMillis(),
+                        chunk,
+                        scheduler.getLinkStatus().chunkLatencyMillis());
+        receivedBytes += chunk.chargedBytes();
+        long latencyMillis = Math.max(0, loop.getMonotonicMillis() - chunk.sendMillis() - decodeMillis);
+        updateRate(receivedBytes - unreceived.receivedBytesAtSend(), latencyMillis);
+        scheduler.recordDelivery(chunk.chargedBytes(), latencyMillis);
         return chunk;
     }
 
@@ -188,10 +213,6 @@ final class SendWindow {
             SentChunk chunk = chunks.removeFirst();
             addUnacknowledgedBytes(-chunk.byteCount());
             recordReceipt(chunk.endAddress(), 0);
-            stagingMillis =
-                    Math.max(stagingMillis, requireNonNull(receiptMillisByEndAddress.remove(chunk.endAddress())));
-            followers.recordCommit(chunk.byteCount(), nowMillis - stagingMillis);
-            commits.addBytes(nowMillis, chunk.byteCount());
             dataBlockCount += chunk.dataBlockCount();
             progressMillis = nowMillis;
             path.recordLatency(nowMillis - chunk.sendMillis());
@@ -202,19 +223,43 @@ final class SendWindow {
 
     void abandonChunks() {
         addUnacknowledgedBytes(-unacknowledgedBytes);
-        unreceivedChunksByEndAddress.values().forEach(chunk -> addUnreceivedBytes(chunk, -chunk.chargedBytes()));
+        unreceivedChunksByEndAddress.values().stream()
+                .map(UnreceivedChunk::chunk)
+                .forEach(chunk -> addUnreceivedBytes(chunk, -chunk.chargedBytes()));
         unreceivedChunksByEndAddress.clear();
-        receiptMillisByEndAddress.clear();
         chunks.clear();
         scheduler.handleFlowChange();
     }
 
-    private long computeMaxQueuedBytes() {
-        if (!followsCommitRate) {
-            return MAX_QUEUED_BYTES;
+    /**
+     * {@code byteCount} was received while one chunk was in flight. A late chunk shows the rate of a queue, which the recent
+     * receipts overstate if the credit is small. Until there is one, the previous delta's rate still counts.
+     */
+    private void updateRate(long byteCount, long latencyMillis) {
+        long recentBytesPerSecond = receipts.getBytesPerSecond(loop.getMonotonicMillis());
+        if (latencyMillis > Math.max(RATE_INTERVAL_MILLIS, getWindowMillis())) {
+            inheritedBytesPerSecond = 0;
+            bytesPerSecond = creditClass == TrafficClass.RECOVERY
+                    ? recentBytesPerSecond
+                    : Math.min(recentBytesPerSecond, byteCount * 1000 / latencyMillis);
+        } else {
+            bytesPerSecond = Math.max(recentBytesPerSecond, inheritedBytesPerSecond);
         }
-        long bytesPerSecond = commits.getBytesPerSecond(loop.getMonotonicMillis());
-        return Math.min(MAX_QUEUED_BYTES, INITIAL_WINDOW_BYTES + bytesPerSecond * COMMIT_QUEUE_MILLIS / 1000);
+    }
+
+    /** A slow link with a queue for each connection shows only in the latency of large chunks, and must not limit a protected delta. */
+    private long getWindowMillis() {
+        LinkStatus link = scheduler.getLinkStatus();
+        long windowMillis = link.delayMillis() + credit.link().queueMillis();
+        return creditClass == TrafficClass.MIRROR && link.chunkLatencyMillis() != Long.MAX_VALUE
+                ? Math.max(windowMillis, SlowPathDetector.MIN_SLOWDOWN_FACTOR * link.chunkLatencyMillis())
+                : windowMillis;
+    }
+
+    private long getCurrentBytesPerSecond() {
+        return Math.max(
+                inheritedBytesPerSecond,
+                Math.min(bytesPerSecond, receipts.getBytesPerSecond(loop.getMonotonicMillis())));
     }
 
     private boolean isStalled() {

@@ -6,7 +6,7 @@ final class SlowPathDetector {
     private static final long MIN_SLOW_CHUNK_MILLIS = 250;
 
     /** Above the three round trips that a new connection needs for one chunk. */
-    private static final int MIN_SLOWDOWN_FACTOR = 4;
+    static final int MIN_SLOWDOWN_FACTOR = 4;
 
     private static final double SMOOTHING = 0.25;
 

@@ -1,8 +1,8 @@
 package dev.custody.group.delta;
 
 /**
- * Bounds the chunks that one shard has logged and not yet committed, in equal shares for the transfers that have any.
- * A transfer may always log one chunk, so a group that cannot commit delays no other.
+ * Bounds the chunks that one shard's primaries are replicating, in equal shares for the transfers that have any.
+ * A transfer may always replicate one chunk, so a group that cannot commit delays no other.
  */
 public final class StagingBudget {
     private final long maxBytes;
@@ -20,24 +20,24 @@ public final class StagingBudget {
         return new Share();
     }
 
-    /** One receiver's part. While it has no room it has uncommitted bytes, so one of its own commits will follow. */
+    /** One receiver's part. While it has no room it has unlogged bytes, whose release will follow. */
     public final class Share {
-        private long uncommittedBytes;
+        private long unloggedBytes;
 
         private Share() {}
 
         public boolean hasRoom() {
-            return uncommittedBytes * activeShareCount < maxBytes;
+            return unloggedBytes * activeShareCount < maxBytes;
         }
 
-        /** {@code byteCount} is negative for a commit. */
+        /** {@code byteCount} is negative once they are logged. */
         public void addBytes(long byteCount) {
-            activeShareCount += Long.signum(uncommittedBytes + byteCount) - Long.signum(uncommittedBytes);
-            uncommittedBytes += byteCount;
+            activeShareCount += Long.signum(unloggedBytes + byteCount) - Long.signum(unloggedBytes);
+            unloggedBytes += byteCount;
         }
 
         public void releaseBytes() {
-            addBytes(-uncommittedBytes);
+            addBytes(-unloggedBytes);
         }
     }
 }

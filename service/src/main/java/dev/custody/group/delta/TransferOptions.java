@@ -7,15 +7,14 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
  *
  * @param bytesPerStripe the bytes in flight to one node for which another connection is used
  * @param minBypassBytes the size from which a delta is worth files and syncs of its own on the standby
- * @param maxUncommittedBytes the {@link StagingBudget}. It must fit in the store's cache of entries: an entry that the
- *     cache evicts is read back on the event loop, and may be archived.
+ * @param maxUnloggedBytes the {@link StagingBudget}
  * @param assumesSaturatedLink encodes chunks as if the link were the limit, which a few blocks never make it
  */
 public record TransferOptions(
         int maxChunkBlockCount,
         long bytesPerStripe,
         long minBypassBytes,
-        long maxUncommittedBytes,
+        long maxUnloggedBytes,
         boolean assumesSaturatedLink) {
     /** Under Linux's default limit of 4 MiB on a send buffer, a connection keeps little more than 2 MiB in flight. */
     public static final TransferOptions DEFAULT = new TransferOptions(256, 2 << 20, 4 << 20, 48 << 20, false);
@@ -24,6 +23,6 @@ public record TransferOptions(
             new TransferOptions(2, 4 * BLOCK_BYTES, 3 * BLOCK_BYTES, 4 * BLOCK_BYTES, false);
 
     public TransferOptions withSaturatedLinkAssumed(boolean isEnabled) {
-        return new TransferOptions(maxChunkBlockCount, bytesPerStripe, minBypassBytes, maxUncommittedBytes, isEnabled);
+        return new TransferOptions(maxChunkBlockCount, bytesPerStripe, minBypassBytes, maxUnloggedBytes, isEnabled);
     }
 }

@@ -3,7 +3,9 @@ package dev.custody.group.delta;
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkStatus;
 import dev.custody.mirror.link.Precedence;
+import dev.custody.model.Blocks;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
@@ -20,6 +22,7 @@ public final class TransferScheduler {
     private final EventLoop loop;
     private final Network link;
     private final FlowScheduler flowScheduler;
+    private final IntakeCredit intake;
     private final TransferOptions options;
     private final ChunkCompressor compressor;
     private final EncodingBudget encodingBudget;
@@ -35,8 +38,10 @@ public final class TransferScheduler {
             EventLoop loop,
             Network link,
             FlowScheduler flowScheduler,
+            IntakeCredit intake,
             TransferOptions options,
             EncoderResources encoder) {
+        this.intake = intake;
         this.loop = loop;
         this.link = link;
         this.flowScheduler = flowScheduler;
@@ -47,7 +52,7 @@ public final class TransferScheduler {
                 loop,
                 () -> options.assumesSaturatedLink()
                         || flowScheduler.getLinkStatus().saturated());
-        this.stagingBudget = new StagingBudget(options.maxUncommittedBytes());
+        this.stagingBudget = new StagingBudget(options.maxUnloggedBytes());
     }
 
     /**
@@ -100,13 +105,22 @@ public final class TransferScheduler {
         return stagingBudget;
     }
 
+    public IntakeCredit getIntake() {
+        return intake;
+    }
+
+    /** A chunk of up to this size needs no credit, and travels inside its log entry. */
+    int getMaxInlineBytes() {
+        return options.maxChunkBlockCount() * Blocks.BLOCK_BYTES / 128;
+    }
+
     long getMinBypassBytes() {
         return options.minBypassBytes();
     }
 
     /** A delta that the standby can stage at once would end before connections to its followers have left slow start. */
     long getMinSharingBytes() {
-        return options.maxUncommittedBytes();
+        return options.maxUnloggedBytes();
     }
 
     PeerPath getPath(String peerNode) {

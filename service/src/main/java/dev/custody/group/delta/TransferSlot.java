@@ -1,6 +1,5 @@
 package dev.custody.group.delta;
 
-import dev.custody.group.primary.BranchBudget;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.link.Precedence;
@@ -13,11 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class TransferSlot {
     private final TransferScheduler transfers;
     private final PeerChannel channel;
-    private final BranchBudget budget;
     private @Nullable DeltaTransfer transfer;
+    private SendWindow.@Nullable Rate previousRate;
 
-    TransferSlot(TransferScheduler transfers, PeerChannel channel, BranchBudget budget) {
-        this.budget = budget;
+    TransferSlot(TransferScheduler transfers, PeerChannel channel) {
         this.transfers = transfers;
         this.channel = channel;
     }
@@ -37,14 +35,15 @@ final class TransferSlot {
         closeTransfer();
         transfer = transfers.startTransfer(plan, startAddress, precedence, layers, onCorruption);
         transfers.getFlowScheduler().addPeerNodes(transfer, channel.getPeerReplicaNodes());
-        transfer.updateFollowers(channel.getPeerReplicaNodes(), budget.findMaxQueueMillis());
+        if (previousRate != null) {
+            transfer.getWindow().inheritRate(previousRate);
+        }
         return transfer;
     }
 
     void advance(long nowMillis, Precedence precedence, boolean isPaused) {
         if (transfer != null) {
             transfer.setPrecedence(precedence);
-            transfer.updateFollowers(channel.getPeerReplicaNodes(), budget.findMaxQueueMillis());
             transfer.setPaused(isPaused);
             if (transfer.probeIfStalled(nowMillis)) {
                 channel.verifyContact();
@@ -61,6 +60,7 @@ final class TransferSlot {
     void completeTransfer() {
         if (transfer != null) {
             transfer.complete();
+            previousRate = transfer.getWindow().getRate();
             transfer = null;
         }
     }

@@ -57,9 +57,7 @@ final class BranchLifecycle {
 
     /** The last report only prompts a query. The fresh answer decides. */
     void advance(@Nullable PeerReport report) {
-        if (context.getCommitted().getCustody().isSplit()) {
-            budget.recordSplit();
-        }
+
         PeerBranch branch = getBranch();
         if (branch.getFork() == null
                 && branch.getLatestDelta() == null

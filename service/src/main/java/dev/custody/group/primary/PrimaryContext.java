@@ -18,7 +18,6 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState;
 import dev.custody.model.RegionPair;
-import dev.custody.replication.PayloadSharing;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.WaitMeter;
@@ -215,7 +214,8 @@ public final class PrimaryContext {
             recordRollback();
         }
         log.append(CommandCodec.encodeCommand(command), blocks);
-        recordProposal(command, blocks);
+        proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
+        logLimits.recordLoggedBytes(blocks == null ? 0 : blocks.getByteCount());
     }
 
     /** A region that holds custody keeps its epoch, so only a new recovery term fences the servers that ran before. */
@@ -226,16 +226,6 @@ public final class PrimaryContext {
         if (!proposed.getCustody().current().isStandby() && !isLossAccepted) {
             propose(new GroupCommand.RecordLossyRecovery(log.getTerm()));
         }
-    }
-
-    public void proposeBulk(GroupCommand command, BlockBatch blocks, @Nullable PayloadSharing sharing) {
-        log.appendBulk(CommandCodec.encodeCommand(command), blocks, sharing);
-        recordProposal(command, blocks);
-    }
-
-    private void recordProposal(GroupCommand command, @Nullable BlockBatch blocks) {
-        proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
-        logLimits.recordLoggedBytes(blocks == null ? 0 : blocks.getByteCount());
     }
 
     /** Runs {@code output} once the proposed state that it is based on is committed and known to be current. */

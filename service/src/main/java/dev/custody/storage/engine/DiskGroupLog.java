@@ -2,10 +2,12 @@ package dev.custody.storage.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.runtime.Failpoint;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
+import dev.custody.storage.StoredPayload;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.log.Archive;
@@ -140,6 +142,28 @@ final class DiskGroupLog implements GroupLog {
 
     @Override
     public void append(LogEntry entry) {
+        addEntry(entry, null);
+    }
+
+    @Override
+    public void storePayload(BlockBatch blocks, Consumer<StoredPayload> onDurable) {
+        writeAheadLog.writePayload(
+                group.getGroupId(),
+                blocks,
+                location -> onDurable.accept(new StoredPayload() {
+                    @Override
+                    public void appendEntry(LogEntry entry) {
+                        addEntry(entry, location);
+                    }
+
+                    @Override
+                    public void discardBlocks() {
+                        writeAheadLog.discardPayload(location);
+                    }
+                }));
+    }
+
+    private void addEntry(LogEntry entry, @Nullable EntryLocation payloadLocation) {
         Failpoint.BEFORE_LOG_APPEND.notifyHandler(group.getGroupId());
         checkNextIndex(entry.index());
         group.markDirty();
@@ -147,7 +171,7 @@ final class DiskGroupLog implements GroupLog {
         LogRecord record = LogRecord.createForEntry(group.getGroupId(), entry);
         if (entry.isBulk()) {
             Consumer<EntryLocation> onLogged = addUnloggedEntry(entry);
-            writeAheadLog.writeBulkRecord(record, location -> {
+            writeAheadLog.writeBulkRecord(record, payloadLocation, location -> {
                 if (group.isRetired()) {
                     return false;
                 }

@@ -3,6 +3,7 @@ package dev.custody.storage.log;
 import static dev.custody.storage.file.Volume.UNCACHED_ALIGNMENT_BYTES;
 
 import dev.custody.model.BlockBuffer;
+import dev.custody.model.Blocks;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
@@ -39,7 +40,9 @@ final class BulkJob {
         int position = fileEnd.position();
         for (LogRecord record : records) {
             verifyBlocks(record);
-            parts.add(encodePrefix(record, position == 0));
+            int headerBytes = position == 0 ? FileKind.HEADER_BYTES : 0;
+            parts.add(encodePrefix(
+                    record, position, alignLength(headerBytes + record.countBytes() - countDataBytes(record))));
             position += parts.getLast().remaining();
             if (record.blocks() != null) {
                 retainedData.add(record.blocks().retainData());
@@ -57,12 +60,26 @@ final class BulkJob {
         return locations;
     }
 
-    /** Returns all that precedes the record's data blocks. */
-    private static ByteBuffer encodePrefix(LogRecord record, boolean startsFile) {
+    /** Turns the placeholder at {@code location} into {@code record}, without writing its data blocks or any other record. */
+    static EntryLocation replacePlaceholder(Volume volume, EntryLocation location, LogRecord record) {
+        int position = location.position() - location.position() % UNCACHED_ALIGNMENT_BYTES;
+        int endPosition = location.position() + location.length();
+        ByteBuffer prefix = encodePrefix(record, position, endPosition - countDataBytes(record) - position);
+        volume.writeDurably(location.fileName(), position, List.of(prefix));
+        return new EntryLocation(
+                record.term(), location.fileName(), endPosition - record.countBytes(), record.countBytes());
+    }
+
+    private static int countDataBytes(LogRecord record) {
+        return record.blocks() == null ? 0 : record.blocks().getDataBlockCount() * Blocks.BLOCK_BYTES;
+    }
+
+    /** Returns the {@code prefixBytes} from {@code position} on, which end where the record's data blocks start. */
+    private static ByteBuffer encodePrefix(LogRecord record, int position, int prefixBytes) {
         byte[] index = record.blocks() == null ? new byte[0] : record.blocks().copyIndex();
         int length = RecordHeader.BYTES + record.payload().length + index.length;
-        ByteBuffer prefix = ByteBuffer.allocate(alignLength(length + (startsFile ? FileKind.HEADER_BYTES : 0)));
-        if (startsFile) {
+        ByteBuffer prefix = ByteBuffer.allocate(prefixBytes);
+        if (position == 0) {
             prefix.put(FileKind.BULK.encodeHeader());
         }
         // Only recovery needs a stamp and a synced length, and it never scans this file.

@@ -1,5 +1,7 @@
 package dev.custody.storage.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.storage.file.StorageContext;
 import java.util.ArrayDeque;
@@ -25,6 +27,7 @@ final class BulkWriter {
 
     private static final class PendingWrite {
         final LogRecord record;
+        final @Nullable EntryLocation placeholder;
         final Consumer<EntryLocation> onDurable;
         final List<Runnable> dependentActions = new ArrayList<>();
 
@@ -32,7 +35,8 @@ final class BulkWriter {
         @Nullable
         EntryLocation location;
 
-        PendingWrite(LogRecord record, Consumer<EntryLocation> onDurable) {
+        PendingWrite(LogRecord record, @Nullable EntryLocation placeholder, Consumer<EntryLocation> onDurable) {
+            this.placeholder = placeholder;
             this.record = record;
             this.onDurable = onDurable;
         }
@@ -55,9 +59,9 @@ final class BulkWriter {
         startTask = new CoalescedTask(context.loop(), this::startJobs);
     }
 
-    /** {@code onDurable} never runs inside this call. */
-    void submitRecord(LogRecord record, Consumer<EntryLocation> onDurable) {
-        PendingWrite write = new PendingWrite(record, onDurable);
+    /** {@code onDurable} never runs inside this call. A {@code placeholder} already holds the blocks of {@code record}. */
+    void submitRecord(LogRecord record, @Nullable EntryLocation placeholder, Consumer<EntryLocation> onDurable) {
+        PendingWrite write = new PendingWrite(record, placeholder, onDurable);
         pendingWrites.add(write);
         unstartedWrites.add(write);
         lastWritesByGroupId.put(record.groupId(), write);
@@ -87,8 +91,34 @@ final class BulkWriter {
 
     private void startJobs() {
         while (runningJobCount < MAX_JOB_COUNT && !unstartedWrites.isEmpty()) {
-            startJob(unstartedWrites.element().record.groupId());
+            PendingWrite write = unstartedWrites.element();
+            if (write.placeholder == null) {
+                startJob(write.record.groupId());
+            } else {
+                replacePlaceholders();
+            }
         }
+    }
+
+    /** Takes one job's share of the waiting writes, each of which needs its own sync. */
+    private void replacePlaceholders() {
+        int maxCount = Math.ceilDiv(unstartedWrites.size(), MAX_JOB_COUNT);
+        List<PendingWrite> writes = new ArrayList<>();
+        while (writes.size() < maxCount && unstartedWrites.element().placeholder != null) {
+            writes.add(unstartedWrites.remove());
+        }
+        runningJobCount++;
+        context.loop()
+                .runInBackground(
+                        () -> writes.stream()
+                                .map(write -> BulkJob.replacePlaceholder(
+                                        context.volume(), requireNonNull(write.placeholder), write.record))
+                                .toList(),
+                        locations -> {
+                            runningJobCount--;
+                            startJobs();
+                            completeWrites(writes, locations);
+                        });
     }
 
     private void startJob(UUID groupId) {

@@ -22,6 +22,9 @@ public record LogRecord(
     /** A small record or a zero extent costs more heap in a memtable than space in the log, so it is weighted up. */
     private static final int MIN_EXTENT_WEIGHT = 1024;
 
+    /** Suffices for every chunk's command, except for a last one with a large spec. */
+    private static final int RESERVED_COMMAND_BYTES = 1024;
+
     private static final byte[] NO_BYTES = new byte[0];
     private static final UUID NO_GROUP = new UUID(0, 0);
 
@@ -68,6 +71,11 @@ public record LogRecord(
     public static LogRecord createForEntry(UUID groupId, LogEntry entry) {
         Type type = entry.isBulk() && entry.blocks() != null ? Type.INDEXED_ENTRY : Type.ENTRY;
         return new LogRecord(type, groupId, entry.term(), entry.index(), entry.command(), entry.blocks());
+    }
+
+    /** Returns a record with index 0, whose header and command are later replaced with those of an entry. */
+    static LogRecord createPlaceholder(UUID groupId, BlockBatch blocks) {
+        return new LogRecord(Type.INDEXED_ENTRY, groupId, 0, 0, new byte[RESERVED_COMMAND_BYTES], blocks);
     }
 
     public static LogRecord createWithIndex(Type type, UUID groupId, long index) {

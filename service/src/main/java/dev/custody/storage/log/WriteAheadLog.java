@@ -1,5 +1,6 @@
 package dev.custody.storage.log;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.FileRegistry;
@@ -10,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The segmented log that all groups of a shard share. Records get their positions on the event loop. One background
@@ -32,6 +35,7 @@ public final class WriteAheadLog {
     private final SegmentWriter writer;
     private final BulkFiles bulkFiles;
     private final BulkWriter bulkWriter;
+    private final BulkWriter payloadWriter;
     private final FileRegistry.Hold segments;
     private final Queue<SyncRequest> syncRequests = new ArrayDeque<>();
     private List<SegmentWriter.PlacedRecord> pendingRecords = new ArrayList<>();
@@ -62,6 +66,7 @@ public final class WriteAheadLog {
                 context.volume(), salt, buffer, context.options().computePaddingBytes());
         bulkFiles = new BulkFiles(context);
         bulkWriter = new BulkWriter(context, bulkFiles);
+        payloadWriter = new BulkWriter(context, bulkFiles);
         segments = context.files().holdFiles(List.of());
         segmentNumber = firstSegmentNumber;
         checkpointedSegmentNumber = firstSegmentNumber;
@@ -83,15 +88,33 @@ public final class WriteAheadLog {
     /**
      * Makes {@code record} durable in a bulk file, and then passes its location to {@code onWritten}, which logs the
      * reference and returns whether it did. The record counts towards a checkpoint, but not in any offset.
+     *
+     * @param payloadLocation where {@link #writePayload} has stored the record's blocks, if it has
      */
-    public void writeBulkRecord(LogRecord record, Predicate<EntryLocation> onWritten) {
+    public void writeBulkRecord(
+            LogRecord record, @Nullable EntryLocation payloadLocation, Predicate<EntryLocation> onWritten) {
+        if (payloadLocation != null && record.countBytes() > payloadLocation.length()) {
+            // The command exceeds the space reserved for it, so the blocks are written again.
+            discardPayload(payloadLocation);
+            payloadLocation = null;
+        }
         activity.recordBulkTransfer(context.loop().getMonotonicMillis());
-        bulkWriter.submitRecord(record, location -> {
+        bulkWriter.submitRecord(record, payloadLocation, location -> {
             if (onWritten.test(location)) {
                 bulkFiles.holdRecord(location, record.computeWeight(), segmentNumber);
             }
             bulkFiles.completeRecord(location);
         });
+    }
+
+    /** Makes {@code blocks} durable in a bulk file, which is held until {@link #writeBulkRecord} or {@link #discardPayload}. */
+    public void writePayload(UUID groupId, BlockBatch blocks, Consumer<EntryLocation> onDurable) {
+        activity.recordBulkTransfer(context.loop().getMonotonicMillis());
+        payloadWriter.submitRecord(LogRecord.createPlaceholder(groupId, blocks), null, onDurable);
+    }
+
+    public void discardPayload(EntryLocation location) {
+        bulkFiles.completeRecord(location);
     }
 
     public boolean hasPendingBulkWrites(UUID groupId) {

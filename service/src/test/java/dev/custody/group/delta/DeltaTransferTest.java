@@ -14,6 +14,7 @@ import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.model.NodeId;
+import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -137,6 +138,7 @@ class DeltaTransferTest {
                         loop,
                         senderLink,
                         flows,
+                        new IntakeCredit(),
                         new TransferOptions(2, BLOCK_BYTES, BLOCK_BYTES, BLOCK_BYTES, false),
                         EncoderResources.SMALL)
                 .startTransfer(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.ChunkAcknowledgement;
+import dev.custody.mirror.MirrorMessage.ChunkCredit;
 import dev.custody.mirror.MirrorMessage.ChunkFeedback;
 import dev.custody.mirror.MirrorMessage.ChunkReceipt;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
@@ -14,6 +15,8 @@ import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.model.NodeId;
+import dev.custody.runtime.flow.IntakeCredit;
+import dev.custody.runtime.flow.LinkCredit;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
@@ -76,8 +79,7 @@ class EncodedTransferTest {
         long readBytesPerSecond = linkBytesPerSecond / 5;
         (isSenderSlow ? senderLayers : receiverLayers).setSourceReadRate(readBytesPerSecond);
         // The first window is encoded before the sender can learn that the receiver is slow.
-        double firstWindowBytes =
-                isSenderSlow ? 0 : SendWindow.INITIAL_WINDOW_BYTES * (BLOCK_BYTES / (double) EDITED_BYTES);
+        double firstWindowBytes = isSenderSlow ? 0 : LinkCredit.MAX_BURST_BYTES * (BLOCK_BYTES / (double) EDITED_BYTES);
 
         double seconds = runTransfer(linkBytesPerSecond, 80);
 
@@ -120,7 +122,12 @@ class EncodedTransferTest {
         FlowScheduler flows = new LinkCoordinator(senderLoop, () -> 1_250_000_000).attachShard(0, senderLoop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
         DeltaTransfer transfer = new TransferScheduler(
-                        senderLoop, senderLink, flows, TransferOptions.DEFAULT, new EncoderResources(4, 1000))
+                        senderLoop,
+                        senderLink,
+                        flows,
+                        new IntakeCredit(),
+                        TransferOptions.DEFAULT,
+                        new EncoderResources(4, 1000))
                 .startTransfer(
                         new DeltaTransfer.Plan(GROUP_ID, delta, 0, 1, TARGET, "south-1"),
                         0,
@@ -138,7 +145,12 @@ class EncodedTransferTest {
         receiverLink.send(
                 "north-1",
                 new ChunkReceipt(
-                        GROUP_ID, TARGET.id(), chunk.round(), chunk.endAddress(), null, sequencer.getDecodeMillis()));
+                        GROUP_ID,
+                        TARGET.id(),
+                        chunk.round(),
+                        chunk.endAddress(),
+                        new ChunkCredit(LinkCredit.createInitial(chunk.creditClass()), Integer.MAX_VALUE),
+                        sequencer.getDecodeMillis()));
         for (DeltaChunk next = sequencer.pollChunk(stagedAddress);
                 next != null;
                 next = sequencer.pollChunk(stagedAddress)) {

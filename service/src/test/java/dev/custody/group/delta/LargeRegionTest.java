@@ -83,7 +83,7 @@ class LargeRegionTest {
             this.totalBytes = totalBytes;
             // The path takes only the node count from the network, and both regions have the same.
             var path = new PeerPath(sender.network(), "peer", PeerPath.MAX_UNACKNOWLEDGED_BYTES);
-            window = new SendWindow(sender.loop(), sender.flows(), path);
+            window = new SendWindow(sender.loop(), sender.flows(), path, getPrecedence());
         }
 
         @Override

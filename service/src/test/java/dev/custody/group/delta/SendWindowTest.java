@@ -3,6 +3,7 @@ package dev.custody.group.delta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.mirror.link.LinkCoordinator;
+import dev.custody.mirror.link.Precedence;
 import dev.custody.model.NodeId;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
@@ -31,7 +32,7 @@ class SendWindowTest {
     }
 
     @Test
-    void followsItsOwnRecentReceipts() {
+    void keepsItsRateUntilAChunkIsLate() {
         SendWindow window = createWindow(PeerPath.MAX_UNACKNOWLEDGED_BYTES);
         assertThat(fillWindow(window)).isEqualTo(4);
 
@@ -39,8 +40,23 @@ class SendWindowTest {
         window.recordReceipt(2, 0);
         assertThat(window.getAvailableBytes()).isGreaterThan(2 * MIB);
 
-        scheduler.runFor(Duration.ofMillis(250));
-        assertThat(window.getAvailableBytes()).isEqualTo(2 * MIB);
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(window.getRate().bytesPerSecond()).isEqualTo(8 * MIB);
+
+        window.recordReceipt(3, 0);
+        assertThat(window.getRate().bytesPerSecond()).isEqualTo(3 * MIB);
+    }
+
+    @Test
+    void startsAtThePreviousRateOnTheSamePathOnly() {
+        SendWindow window = createWindow(PeerPath.MAX_UNACKNOWLEDGED_BYTES);
+        PeerPath otherPath = createWindow(MIB).getRate().path();
+
+        window.inheritRate(new SendWindow.Rate(otherPath, 8 * MIB));
+        assertThat(window.getAvailableBytes()).isEqualTo(4 * MIB);
+
+        window.inheritRate(new SendWindow.Rate(window.getRate().path(), 8 * MIB));
+        assertThat(window.getAvailableBytes()).isEqualTo(8 * MIB);
     }
 
     private SendWindow createWindow(long bytesPerStripe) {
@@ -49,7 +65,8 @@ class SendWindowTest {
         return new SendWindow(
                 loop,
                 new LinkCoordinator(loop, () -> 1_250_000_000).attachShard(0, loop, region),
-                new PeerPath(link, "south-1", bytesPerStripe));
+                new PeerPath(link, "south-1", bytesPerStripe),
+                Precedence.createProtected(60_000));
     }
 
     /** Sends chunks of 1 MiB that end at the addresses 1, 2 and so on, and returns how many have been sent. */

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Protected groups on a 1 Gb/s link. Three of them send to one standby node, and the measured one sends to the others. */
 final class SlowReceiverTest {
@@ -33,9 +32,6 @@ final class SlowReceiverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a node that is too fast to be marked as slow still fills the region's window",
-            withExceptions = AssertionError.class)
     void deliversOtherNodesDeltasQuicklyWhileOneNodeIsModeratelySlow() {
         assertThat(measureDeltaSeconds(1_000_000))
                 .allSatisfy(seconds -> assertThat(seconds).isBetween(0.0, CONGESTION_SECONDS));

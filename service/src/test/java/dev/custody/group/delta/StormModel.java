@@ -1,5 +1,6 @@
 package dev.custody.group.delta;
 
+import dev.custody.mirror.MirrorMessage.ChunkCredit;
 import dev.custody.mirror.link.CompletionForecast;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.Flow;
@@ -10,6 +11,8 @@ import dev.custody.mirror.link.RateHistory;
 import dev.custody.mirror.link.TrafficClass;
 import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
+import dev.custody.runtime.flow.IntakeCredit;
+import dev.custody.runtime.flow.LinkCredit;
 import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.simulation.Scheduler;
@@ -26,6 +29,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -175,6 +179,7 @@ final class StormModel {
         private long bytesPerSecond;
         private final Queue<Entry> entries = new PriorityQueue<>(Comparator.comparingLong(Entry::finishTag));
         private final Map<Object, Long> finishTagByConnection = new HashMap<>();
+        private final IntakeCredit intake = new IntakeCredit();
         private long currentTag;
         private boolean isBusy;
         private long busyMicros;
@@ -266,6 +271,7 @@ final class StormModel {
     private final class WindowedFlow implements Flow {
         private final Sender sender;
         private final List<Server> replicas;
+        private final UUID groupId = new UUID(0, flows.size());
         private final long totalBytes;
         private final Route route;
         private final SendWindow window;
@@ -285,7 +291,9 @@ final class StormModel {
             this.replicas = replicas;
             this.totalBytes = totalBytes;
             this.route = route;
-            window = new SendWindow(sender.loop(), sender.flows(), route.path());
+            window = new SendWindow(sender.loop(), sender.flows(), route.path(), precedence);
+            window.setCredit(new ChunkCredit(
+                    route.path().getLastCredit(window.getCreditClass()).link(), Integer.MAX_VALUE));
         }
 
         CompletionForecast.Transfer describeTransfer() {
@@ -366,7 +374,7 @@ final class StormModel {
                         return;
                     }
                     heldChunksByStartAddress.put(arrival.endAddress() - arrival.byteCount(), arrival);
-                    runAfterPropagation(() -> window.recordReceipt(arrival.endAddress(), 0));
+                    sendReceipt(arrival);
                     continue;
                 }
                 int byteCount = chunk.byteCount();
@@ -378,6 +386,21 @@ final class StormModel {
                                 byteCount,
                                 () -> replicas.get(2).enqueueChunk(this, byteCount, () -> commitChunk(chunk)));
             }
+        }
+
+        /** The model has no fetches inside the region, so the followers do not limit the size of chunks. */
+        private void sendReceipt(SendWindow.SentChunk chunk) {
+            LinkCredit credit = replicas.getFirst()
+                    .intake
+                    .grantLinkCredit(
+                            scheduler.getTimeMillis(),
+                            new dev.custody.runtime.flow.Flow(window.getCreditClass(), groupId),
+                            chunk.byteCount(),
+                            chunk.endAddress() == totalBytes);
+            runAfterPropagation(() -> {
+                window.recordReceipt(chunk.endAddress(), 0);
+                window.setCredit(new ChunkCredit(credit, Integer.MAX_VALUE));
+            });
         }
 
         private void commitChunk(SendWindow.SentChunk chunk) {

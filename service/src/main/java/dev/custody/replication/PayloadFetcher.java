@@ -1,0 +1,282 @@
+package dev.custody.replication;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.NodeId;
+import dev.custody.replication.ReplicationMessage.PayloadAck;
+import dev.custody.replication.ReplicationMessage.PayloadEnd;
+import dev.custody.replication.ReplicationMessage.PayloadOffer;
+import dev.custody.replication.ReplicationMessage.PayloadProbe;
+import dev.custody.replication.ReplicationMessage.PayloadRequest;
+import dev.custody.runtime.flow.IntakeCredit;
+import dev.custody.storage.GroupLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A follower's payloads: it fetches each one under its own credit, stores it, and keeps it for the entry that refers to it. */
+final class PayloadFetcher {
+    private static final Logger LOG = LoggerFactory.getLogger(PayloadFetcher.class);
+
+    /** How long a failed delivery is avoided. */
+    static final int FALLBACK_TICKS = 120;
+
+    /** A source that is alive, but sends no payload for this long, counts as failed. */
+    static final int TIMEOUT_TICKS = 32;
+
+    /** Each stripe costs a handshake, so only a transfer with many unlogged payloads uses several. */
+    private static final int PAYLOAD_COUNT_PER_STRIPE = 8;
+
+    private static final int MAX_STRIPE_COUNT = 4;
+
+    /** Each is the fallback of the previous one. */
+    private enum Delivery {
+        FROM_HOLDER,
+        FROM_PRIMARY,
+        INSIDE_ENTRY
+    }
+
+    private final ReplicationContext context;
+    private final GroupLog log;
+    private final NodeId primaryNode;
+    private final NavigableMap<Long, Fetch> fetchesBySequence = new TreeMap<>();
+    private final Map<String, Long> arrivalTicksBySource = new HashMap<>();
+
+    private final List<Fetch> unconfirmedFetches = new ArrayList<>();
+    private long minSequence;
+    private Delivery fallback = Delivery.FROM_HOLDER;
+    private long fallbackEndTick;
+
+    PayloadFetcher(ReplicationContext context, GroupLog log, NodeId primaryNode) {
+        this.context = context;
+        this.log = log;
+        this.primaryNode = primaryNode;
+    }
+
+    void receiveOffer(PayloadOffer offer) {
+        if (offer.sequence() >= minSequence && !fetchesBySequence.containsKey(offer.sequence())) {
+            startFetch(offer);
+        }
+    }
+
+    void receiveProbe(PayloadProbe probe) {
+        Fetch fetch = fetchesBySequence.get(probe.sequence());
+        if (fetch == null) {
+            context.outbox()
+                    .send(
+                            primaryNode,
+                            new PayloadAck(
+                                    probe.groupId(),
+                                    probe.term(),
+                                    probe.sessionId(),
+                                    probe.sequence(),
+                                    PayloadAck.Status.UNKNOWN,
+                                    0));
+        } else if (fetch.status != null && fetch.status != PayloadAck.Status.ARRIVED) {
+            fetchesBySequence.tailMap(probe.sequence()).values().forEach(later -> later.sendAck(later.status));
+        }
+    }
+
+    /** {@code blocks} is null for a {@link PayloadEnd}. */
+    void receiveAnswer(PayloadRequest request, @Nullable BlockBatch blocks) {
+        Fetch fetch = fetchesBySequence.get(request.sequence());
+        if (fetch == null || !request.equals(fetch.request)) {
+            return;
+        }
+        if (blocks == null) {
+            fetch.retryWithFallback();
+        } else {
+            arrivalTicksBySource.put(fetch.sourceName, context.getTickCount());
+            fetch.storeBlocks(blocks);
+        }
+    }
+
+    /** Removes and returns the payload, or returns null unless it is stored. */
+    @Nullable
+    LocalPayload takePayload(long sequence) {
+        Fetch fetch = fetchesBySequence.get(sequence);
+        if (fetch == null || fetch.status != PayloadAck.Status.STORED) {
+            return null;
+        }
+        fetchesBySequence.remove(sequence);
+        return fetch.payload;
+    }
+
+    /** Discards the payloads below {@code sequence}, to which no later entry refers. */
+    void discardPayloadsBefore(long sequence) {
+        minSequence = Math.max(minSequence, sequence);
+        while (!fetchesBySequence.isEmpty() && fetchesBySequence.firstKey() < sequence) {
+            fetchesBySequence.pollFirstEntry().getValue().discardPayload();
+        }
+    }
+
+    void discardAllPayloads() {
+        fetchesBySequence.values().forEach(Fetch::discardPayload);
+        fetchesBySequence.clear();
+    }
+
+    boolean isEmpty() {
+        return fetchesBySequence.isEmpty();
+    }
+
+    void reconcileState() {
+        List.copyOf(fetchesBySequence.values()).forEach(Fetch::probeSource);
+    }
+
+    private void startFetch(PayloadOffer offer) {
+        var fetch = new Fetch(offer);
+        fetchesBySequence.put(offer.sequence(), fetch);
+        fetch.acquireBlocks();
+    }
+
+    /** Withheld answers and credit slow the primary to the pace at which this node's store frees its log. */
+    private void confirmPayloads() {
+        unconfirmedFetches.removeIf(fetch -> !fetch.equals(fetchesBySequence.get(fetch.offer.sequence())));
+        if (!unconfirmedFetches.isEmpty() && context.store().isBacklogged()) {
+            context.loop().schedule(Outbox.BACKLOG_POLL_INTERVAL, this::confirmPayloads);
+            return;
+        }
+        for (Fetch fetch : unconfirmedFetches) {
+            fetch.releaseCredit();
+            fetch.sendAck(PayloadAck.Status.STORED);
+        }
+        unconfirmedFetches.clear();
+    }
+
+    private Delivery getDelivery() {
+        return context.getTickCount() < fallbackEndTick ? fallback : Delivery.FROM_HOLDER;
+    }
+
+    /** One attempt to get one payload. */
+    private final class Fetch {
+        final PayloadOffer offer;
+        final Delivery delivery = getDelivery();
+        final String sourceName;
+        IntakeCredit.@Nullable Credit credit;
+        PayloadAck.@Nullable Status status;
+
+        @Nullable
+        LocalPayload payload;
+
+        /** Not null from the grant until the answer. */
+        @Nullable
+        PayloadRequest request;
+
+        long grantTick;
+        long requestTick;
+
+        Fetch(PayloadOffer offer) {
+            this.offer = offer;
+            boolean usesHolder = delivery == Delivery.FROM_HOLDER
+                    && !offer.holderNode().equals(context.localNode().name())
+                    && context.detector().isAvailable(offer.holderNode());
+            sourceName = usesHolder ? offer.holderNode() : primaryNode.name();
+        }
+
+        void acquireBlocks() {
+            BlockBatch blocks = context.payloadServer().claimPayload(offer.payloadId());
+            if (blocks != null) {
+                storeBlocks(blocks);
+            } else if (delivery == Delivery.INSIDE_ENTRY) {
+                sendAck(PayloadAck.Status.REFUSED);
+            } else {
+                credit = context.intake()
+                        .requestCredit(
+                                context.loop(),
+                                sourceName,
+                                offer.payloadFlow(),
+                                offer.byteCount(),
+                                this::requestBlocks);
+            }
+        }
+
+        void requestBlocks() {
+
+            int stripeCount = Math.clamp(fetchesBySequence.size() / PAYLOAD_COUNT_PER_STRIPE, 1, MAX_STRIPE_COUNT);
+            long grantId = context.loop().getRandom().nextLong();
+            int stripeIndex = offer.isBulk() ? 1 + Math.floorMod(grantId, stripeCount) : 0;
+            request = new PayloadRequest(
+                    offer.groupId(), offer.sequence(), offer.payloadId(), grantId, stripeIndex, offer.payloadFlow());
+            grantTick = context.getTickCount();
+            requestTick = grantTick;
+            context.payloadServer().sendRequest(sourceName, request);
+        }
+
+        void probeSource() {
+            long tick = context.getTickCount();
+            if (request == null || tick - requestTick < LogSender.PROBE_TICKS) {
+                return;
+            }
+            long progressTick = Math.max(grantTick, arrivalTicksBySource.getOrDefault(sourceName, 0L));
+            if (tick - progressTick > TIMEOUT_TICKS) {
+                retryWithFallback();
+            } else if (!sourceName.equals(primaryNode.name())
+                    && !context.detector().isAvailable(sourceName)) {
+                releaseCredit();
+                startFetch(offer);
+            } else {
+                requestTick = tick;
+                context.payloadServer().sendRequest(sourceName, request);
+            }
+        }
+
+        void retryWithFallback() {
+            if (delivery == getDelivery()) {
+                fallback = delivery == Delivery.FROM_HOLDER ? Delivery.FROM_PRIMARY : Delivery.INSIDE_ENTRY;
+                fallbackEndTick = context.getTickCount() + FALLBACK_TICKS;
+                LOG.info(
+                        "groupId={}: a payload from node={} was lost; falling back to delivery={}",
+                        offer.groupId(),
+                        sourceName,
+                        fallback);
+            }
+            releaseCredit();
+            startFetch(offer);
+        }
+
+        void storeBlocks(BlockBatch blocks) {
+            request = null;
+            if (credit != null) {
+                credit.recordArrival();
+                if (offer.isBulk()) {
+                    sendAck(PayloadAck.Status.ARRIVED);
+                }
+            }
+            payload = new LocalPayload(context.payloadServer(), log, offer.payloadId(), blocks);
+            payload.storeBlocks(offer.isBulk(), () -> {
+                unconfirmedFetches.add(this);
+                if (unconfirmedFetches.size() == 1) {
+                    confirmPayloads();
+                }
+            });
+        }
+
+        void sendAck(PayloadAck.@Nullable Status newStatus) {
+            if (newStatus != null) {
+                status = newStatus;
+                int maxPayloadBytes = credit == null ? 0 : context.intake().getMaxPayloadBytes(sourceName);
+                var ack = new PayloadAck(
+                        offer.groupId(), offer.term(), offer.sessionId(), offer.sequence(), status, maxPayloadBytes);
+                context.outbox().send(primaryNode, ack);
+            }
+        }
+
+        void releaseCredit() {
+            if (credit != null) {
+                credit.releaseCredit();
+            }
+        }
+
+        void discardPayload() {
+            releaseCredit();
+            if (payload != null) {
+                payload.discardBlocks();
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+package dev.custody.runtime.flow;
+
+import dev.custody.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * A node's credit for the bulk data that it fetches from the other nodes of its region. Each source has a window of what it
+ * delivers in {@link #TARGET_QUEUE_MILLIS}, beyond the delay that an idle path has. So data waits at its source, where it
+ * delays no command. All shards share one instance. Thread-safe.
+ */
+public final class IntakeCredit {
+    public static final int MIN_PAYLOAD_BYTES = 16 << 10;
+
+    private static final long TARGET_QUEUE_MILLIS = 25;
+
+    /** A path that is slow while idle may get slower by this fraction, so that its window grows in few round trips. */
+    private static final double MIN_TARGET_FRACTION = 0.25;
+
+    private static final int MAX_GROWTH_FACTOR = 16;
+
+    /** Bounds the memory for the data of one source that is on its way or waits for the disk. */
+    private static final long MAX_UNSTORED_BYTES = 64 << 20;
+
+    /** An idle path always gets two grants: the first measures its delay, and the second its rate. */
+    private static final int MIN_GRANT_COUNT = 2;
+
+    private static final long MAX_SAMPLE_AGE_MILLIS = 3_000;
+    private static final long LINK_RATE_INTERVAL_MILLIS = 200;
+
+    private enum State {
+        WAITING,
+        GRANTED,
+        ARRIVED,
+        RELEASED
+    }
+
+    private final Map<String, Path> inboundPaths = new HashMap<>();
+    private final Map<String, Path> outboundPaths = new HashMap<>();
+    private final LinkedHashMap<Flow, Long> chunkMillisByMirrorFlow = new LinkedHashMap<>();
+    private final RateEstimator linkArrivals = new RateEstimator(LINK_RATE_INTERVAL_MILLIS);
+
+    /** {@code onGranted} runs in a later task of {@code loop}, unless the credit has been released by then. */
+    public synchronized Credit requestCredit(
+            EventLoop loop, String sourceName, Flow flow, int byteCount, Runnable onGranted) {
+        return getInboundPath(sourceName)
+                .addWaiter(new Credit(loop, getInboundPath(sourceName), flow, byteCount, onGranted));
+    }
+
+    /** Applies the same window to what this node sends for a catch-up. The credit is for at most {@code maxBytes}. */
+    public synchronized Credit requestSendCredit(
+            EventLoop loop, String destinationName, Flow flow, int maxBytes, Runnable onGranted) {
+        Path path = outboundPaths.computeIfAbsent(destinationName, _ -> new Path());
+        return path.addWaiter(new Credit(loop, path, flow, Math.min(maxBytes, path.getMaxPayloadBytes()), onGranted));
+    }
+
+    /** Returns the size of which two payloads fit in the window of {@code sourceName}. */
+    public synchronized int getMaxPayloadBytes(String sourceName) {
+        return getInboundPath(sourceName).getMaxPayloadBytes();
+    }
+
+    /** Returns the credit for the transfer of {@code flow} from the peer region, of which a chunk has just arrived. */
+    public synchronized LinkCredit grantLinkCredit(long nowMillis, Flow flow, int chunkBytes, boolean isLastChunk) {
+        linkArrivals.addBytes(nowMillis, chunkBytes);
+        chunkMillisByMirrorFlow.remove(flow);
+        while (!chunkMillisByMirrorFlow.isEmpty()
+                && chunkMillisByMirrorFlow.firstEntry().getValue() < nowMillis - MAX_SAMPLE_AGE_MILLIS) {
+            chunkMillisByMirrorFlow.pollFirstEntry();
+        }
+        int mirrorCount = chunkMillisByMirrorFlow.size() + 1;
+        if (flow.trafficClass() == TrafficClass.MIRROR && !isLastChunk) {
+            chunkMillisByMirrorFlow.put(flow, nowMillis);
+        }
+        // A slow source says nothing about this node, so the best one counts.
+        long windowBytes = inboundPaths.values().stream()
+                .mapToLong(path -> path.windowBytes)
+                .max()
+                .orElse(0);
+        long latencyMillis = inboundPaths.values().stream()
+                .filter(path -> path.lastArrivalMillis >= nowMillis - MAX_SAMPLE_AGE_MILLIS)
+                .mapToLong(path -> path.lastLatencyMillis)
+                .min()
+                .orElse(0);
+        return LinkCredit.computeCredit(
+                flow.trafficClass(), mirrorCount, linkArrivals.getBytes(nowMillis), windowBytes, latencyMillis);
+    }
+
+    private Path getInboundPath(String sourceName) {
+        return inboundPaths.computeIfAbsent(sourceName, _ -> new Path());
+    }
+
+    private static final class Path {
+        final FairQueue<Credit> waiters = new FairQueue<>();
+        long windowBytes;
+        long inFlightBytes;
+        long unstoredBytes;
+        long idleLatencyMillis;
+        long lastLatencyMillis;
+        long lastArrivalMillis = Long.MIN_VALUE;
+        long grantCountSinceIdle;
+
+        int getMaxPayloadBytes() {
+            return (int) Math.max(MIN_PAYLOAD_BYTES, windowBytes / MIN_GRANT_COUNT);
+        }
+
+        Credit addWaiter(Credit credit) {
+            waiters.addItem(credit.flow, credit);
+            grantWaiters();
+            return credit;
+        }
+
+        void grantWaiters() {
+            if (inFlightBytes == 0) {
+                grantCountSinceIdle = 0;
+            }
+            for (Credit head = waiters.peekHead(); head != null && hasRoom(head); head = waiters.peekHead()) {
+                inFlightBytes += head.byteCount;
+                unstoredBytes += head.byteCount;
+                grantCountSinceIdle++;
+                waiters.removeHead(head.byteCount).markGranted();
+            }
+        }
+
+        boolean hasRoom(Credit credit) {
+            return unstoredBytes < MAX_UNSTORED_BYTES
+                    && (grantCountSinceIdle < MIN_GRANT_COUNT || inFlightBytes + credit.byteCount <= windowBytes);
+        }
+
+        /** A delay that an idle path has too is other traffic's, and a smaller window would not shorten it. */
+        void updateWindow(Credit credit, long nowMillis) {
+            long latencyMillis = nowMillis - credit.grantMillis;
+            long serviceMillis = Math.max(1, nowMillis - Math.max(lastArrivalMillis, credit.grantMillis));
+            lastLatencyMillis = latencyMillis;
+            lastArrivalMillis = nowMillis;
+            boolean wasIdle = credit.inFlightBytesAtGrant == credit.byteCount;
+            idleLatencyMillis = wasIdle ? latencyMillis : Math.min(idleLatencyMillis, latencyMillis);
+            long queueMillis = wasIdle ? latencyMillis : latencyMillis - idleLatencyMillis;
+            double targetMillis = Math.max(TARGET_QUEUE_MILLIS, idleLatencyMillis * MIN_TARGET_FRACTION);
+            double factor = Math.min(MAX_GROWTH_FACTOR, targetMillis / Math.max(1, queueMillis));
+            long estimateBytes = Math.min(MAX_UNSTORED_BYTES, (long) (credit.inFlightBytesAtGrant * factor));
+            if (factor >= 1) {
+                // A queue is hidden while that of other traffic shrinks, but the interval between arrivals still shows
+                // the rate.
+                windowBytes = Math.max(
+                        windowBytes, Math.min(estimateBytes, (long) (credit.byteCount * targetMillis / serviceMillis)));
+            } else if (!wasIdle) {
+                windowBytes = Math.min(windowBytes, estimateBytes);
+            }
+        }
+    }
+
+    /** One request, from its wait until its data is stored. Only its own loop may call it. */
+    public final class Credit {
+        private final EventLoop loop;
+        private final Path path;
+        private final Flow flow;
+
+        private final Runnable onGranted;
+        private int byteCount;
+        private State state = State.WAITING;
+        private long inFlightBytesAtGrant;
+        private long grantMillis;
+
+        private Credit(EventLoop loop, Path path, Flow flow, int byteCount, Runnable onGranted) {
+            this.loop = loop;
+            this.path = path;
+            this.flow = flow;
+            this.byteCount = byteCount;
+            this.onGranted = onGranted;
+        }
+
+        public int getByteCount() {
+            return byteCount;
+        }
+
+        /** Corrects the size and the time of a grant whose data had to be read first. */
+        public void recordSend(int sentBytes) {
+            synchronized (IntakeCredit.this) {
+                path.inFlightBytes += sentBytes - byteCount;
+                path.unstoredBytes += sentBytes - byteCount;
+                inFlightBytesAtGrant += sentBytes - byteCount;
+                byteCount = sentBytes;
+                grantMillis = loop.getMonotonicMillis();
+                path.grantWaiters();
+            }
+        }
+
+        /** Frees the window. The memory stays counted until {@link #releaseCredit}. */
+        public void recordArrival() {
+            synchronized (IntakeCredit.this) {
+                if (state == State.GRANTED) {
+                    state = State.ARRIVED;
+                    path.inFlightBytes -= byteCount;
+                    path.updateWindow(this, loop.getMonotonicMillis());
+                    path.grantWaiters();
+                }
+            }
+        }
+
+        /** Returns the credit, or ends the wait for it. It is idempotent. */
+        public void releaseCredit() {
+            synchronized (IntakeCredit.this) {
+                if (state == State.WAITING) {
+                    path.waiters.removeItem(flow, this);
+                } else if (state != State.RELEASED) {
+                    path.inFlightBytes -= state == State.GRANTED ? byteCount : 0;
+                    path.unstoredBytes -= byteCount;
+                }
+                state = State.RELEASED;
+                path.grantWaiters();
+            }
+        }
+
+        private void markGranted() {
+            state = State.GRANTED;
+            inFlightBytesAtGrant = path.inFlightBytes;
+            loop.execute(() -> {
+                if (state == State.GRANTED) {
+                    grantMillis = loop.getMonotonicMillis();
+                    onGranted.run();
+                }
+            });
+        }
+    }
+}
