@@ -51,13 +51,13 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
 
     private ServerChangeView changeServer(ApiCall call) {
         boolean dryRun = call.getFlag(DRY_RUN);
-        String groupName = findGroupName(call);
-        ChangeScope scope = ChangeScope.createForServer(groupName);
-        call.checkNotSuperseded(scope);
+        // A delayed request must not move a server to a node that has been drained since.
+        call.checkNotSuperseded(ChangeScope.REGION);
         ServerChangeRequest request = readRequest(call);
+        String groupName = findGroupName(call);
         String serverName = getServerName(call);
         long readLogIndex = readServers(groupName).logIndex();
-        call.beginChange(scope);
+        call.beginChange(ChangeScope.createForServer(groupName));
         var change = new GroupRequest.ChangeServer(
                 serverName, request.action(), request.toNode(), request.requestId(), readLogIndex, dryRun);
         String refusal =
