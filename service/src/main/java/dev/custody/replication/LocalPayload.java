@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's copy of a {@link Payload}, which other replicas can fetch until it is logged or discarded. */
 final class LocalPayload {
-    private final PayloadServer server;
+    private final ReplicationContext context;
     private final GroupLog log;
     private final UUID payloadId;
     private final BlockBatch blocks;
@@ -17,12 +17,12 @@ final class LocalPayload {
     private boolean isReady;
     private boolean isDiscarded;
 
-    LocalPayload(PayloadServer server, GroupLog log, UUID payloadId, BlockBatch blocks) {
-        this.server = server;
+    LocalPayload(ReplicationContext context, GroupLog log, UUID payloadId, BlockBatch blocks) {
+        this.context = context;
         this.log = log;
         this.payloadId = payloadId;
         this.blocks = blocks;
-        server.pinPayload(payloadId, blocks);
+        context.payloadServer().pinPayload(payloadId, blocks);
     }
 
     /** Runs {@code onReady}, possibly inside this call, once an entry may refer to the blocks. */
@@ -30,6 +30,14 @@ final class LocalPayload {
         if (!isBulk) {
             isReady = true;
             onReady.run();
+            return;
+        }
+        if (context.store().isBackgroundPaused()) {
+            context.loop().schedule(FailureDetector.TICK_INTERVAL, () -> {
+                if (!isDiscarded) {
+                    storeBlocks(true, onReady);
+                }
+            });
             return;
         }
         log.storePayload(blocks, result -> {
@@ -52,7 +60,7 @@ final class LocalPayload {
             throw new IllegalStateException(
                     "index=%d refers to payloadId=%s, which is not stored".formatted(index, payloadId));
         }
-        server.unpinPayload(payloadId);
+        context.payloadServer().unpinPayload(payloadId);
         var entry = new LogEntry(term, index, command, blocks, storedPayload != null);
         if (storedPayload == null) {
             log.append(entry);
@@ -64,7 +72,7 @@ final class LocalPayload {
 
     void discardBlocks() {
         isDiscarded = true;
-        server.unpinPayload(payloadId);
+        context.payloadServer().unpinPayload(payloadId);
         if (storedPayload != null) {
             storedPayload.discardBlocks();
         }

@@ -247,7 +247,7 @@ final class PayloadFetcher {
                     sendAck(PayloadAck.Status.ARRIVED);
                 }
             }
-            payload = new LocalPayload(context.payloadServer(), log, offer.payloadId(), blocks);
+            payload = new LocalPayload(context, log, offer.payloadId(), blocks);
             payload.storeBlocks(offer.isBulk(), () -> {
                 unconfirmedFetches.add(this);
                 if (unconfirmedFetches.size() == 1) {

@@ -33,6 +33,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BulkPayloadTest extends GroupFixture {
     private static final int ENTRY_COUNT = 4;
 
+    @ParameterizedTest
+    @ValueSource(strings = {"n1", "n2"})
+    void storesNoPayloadWhileBackgroundWorkIsPaused(String nodeName) {
+        int initialCount = history.getAcknowledgedCount();
+        for (int index = 0; index < 60; index++) {
+            region.getNode(nodeName).getStore().pauseBackgroundWork();
+            if (index < ENTRY_COUNT) {
+                region.submitBulkWrite(groupId);
+            }
+            region.getScheduler().runFor(Duration.ofMillis(430));
+        }
+
+        assertThat(region.getNode(nodeName).getVolume().listFiles()).noneMatch(FileKind.BULK::matchesName);
+        runForSeconds(3);
+        assertThat(history.getAcknowledgedCount()).isEqualTo(initialCount + ENTRY_COUNT);
+        region.waitForConvergence();
+    }
+
     @Test
     void sendsEachPayloadOnceFromThePrimaryAndOnlyReferencesInTheLog() {
         var recorder = new MessageRecorder(region.getFabric());
