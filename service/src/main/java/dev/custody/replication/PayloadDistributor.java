@@ -66,8 +66,7 @@ final class PayloadDistributor {
                         context.loop().getRandom().nextLong(),
                         context.loop().getRandom().nextLong())
                 : payload.sharing().payloadId();
-        var localCopy =
-                new LocalPayload(context, primary.getCopy().getLog(), payloadId, payload.blocks());
+        var localCopy = new LocalPayload(context, primary.getCopy().getLog(), payloadId, payload.blocks());
         pendingPayloads.add(new PendingPayload(nextSequence++, payloadId, payload, localCopy, onReady));
         localCopy.storeBlocks(payload.isBulk(), primary::scheduleProgress);
         primary.scheduleProgress();
