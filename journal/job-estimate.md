@@ -77,3 +77,25 @@ Two verified storms (100 groups, 650 MB, 3 MB/s of writes, 100 Mb/s) both had a 
 a loaded machine, the predicted end stayed between 63 and 71 s from a fifth on, and the last group was protected at about 61 s. So the
 worst relative error is about 2 s, in the last samples. Probably the forecast adds a follow-up delta for the largest group, whose first
 delta ends within a second or two of the RPO, and none was needed. That was not confirmed.
+
+## Compressible data
+
+A full link delivers encoded bytes at a constant rate, but the forecast counts decoded ones, whose rate changes tenfold with the group whose turn it is.
+The guess was that each delta's own ratio so far, which the aging share samples, would fix that. It was built, and **not kept**.
+
+The groups' answers in storms of 100 groups and 250 MB at 30 Mb/s were recorded. Each cell replays remaining encoded bytes over the link's rate,
+and gives the median and the worst error in percent.
+
+| A delta's remainder shrinks like | `fleet`, seed 1 | Seed 2 | Seed 5 | `postgres` |
+|---|---|---|---|---|
+| All recent bytes, which is what the forecast assumes | 23; 240 | 30; 125 | 36; 70 | 17; 22 |
+| Its own sent bytes | 55; 115 | 22; 48 | 3; 22 | 35; 38 |
+| Both, weighted by the fraction sent | 30; 227 | 29; 109 | 31; 56 | 14; 22 |
+| The larger of those two | 72; 228 | 57; 113 | 29; 64 | 14; 21 |
+
+A delta goes in address order, so its beginning does not predict its end: edited pages (1%) precede the log (40%), and a group's first disk precedes
+those that only refer to it. The own ratio halves the worst error of a mix, and doubles the median one of databases. A usable estimate needs
+a sample from across each delta, including its repeated checksums.
+
+The prototype converted only while `LinkStatus.saturated` held. That was false in most samples of two of these storms, and in half of a third, although the link was full.
+Presumably the minimum window's standing queue counts as the round trip on so slow a link.
