@@ -36,15 +36,7 @@ The questions travel in fresh custody queries. Message types of their own would 
 The end is a third field of the record, merged by maximum. A wall-clock time alone would fall to a clock step, so each region also counts the duration on monotonic clocks,
 and the hold lasts until both have passed. The record carries the remaining duration, so that a copy made on the last day is not held for the whole period again.
 
-## What recovery points still lack
-
-- **Idle I/O.** A group with expiring points or timed holds logs one entry for all its countdowns every hour, and every 10 minutes in the last day of any. Without
-  such entries, each change of primary would restart them. With schedules, the entry should become one counter of elapsed time, with a deadline on it in each label.
-- **A transfer for each point.** A point splits the head layer, and is copied like any backup, against the standby's snapshot. That keeps it out of the snapshot chain, whose
-  limit of 64 refuses releases and whose members can be forks. But its changes cross the link twice. For a point every minute, the sender should make the point its next snapshot when
-  no delta is under way, and the standby should label it on arrival. The queued copy then finds it complete. Points from a cut should each be sent against the previous one.
-- **Schedules and `--at`.** A schedule needs a cause that selections omit, no entry in the request table, and thinning. `--at` needs each label's ancestry across restores and stand-downs.
-- **Ticks.** Expiry and comparison walk all of a group's labels on each tick. An index by deadline would end that.
+recovery-points.md continues this entry.
 
 ## Changes to existing tests
 
