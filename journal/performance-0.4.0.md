@@ -38,6 +38,18 @@ so those runs mix a slow network with a lack of CPU.
 The fairness row finished in all six runs, with 4 s a step, a deferred mirror and a limited network. The run that once exceeded 300 s
 (journal/measurements.md) had other settings, and was not repeated, so it remains unexplained.
 
+## Single verified runs on all 32 vCPUs
+
+| Build; case | Stand-down; mean; last | Surviving region's CPU-s: all; background; shard loops | Losing region's |
+|---|---|---|---|
+| d00019a5, the parent of 86f56b88; `slow_node` | 1.44; 1.96; 8.82 | 42; 4; 20 | 70; 17; 21 |
+| 86f56b88; `slow_node` | 0.81; 4.07; 9.13 | 47; 4; 22 | 66; 7; 26 |
+| 86f56b88; `postgres_2gbit`, with 24.8% on the link | 2.16; 3.92; 9.35 | 91; 29; 29 | 184; 87; 39 |
+
+With idle cores, payloads before references nearly halved the stand-down, doubled the mean group's time, and left the last group about the same.
+The regression on 8 vCPUs was not traced to a commit. In the database storm the losing region's background threads took 87 CPU-s, against 23 on 21381f2c
+and 68 on 0.3.0. Folds during the storm (456aba55) are a guess; no profile was taken.
+
 ## The baseline and 041cfff3
 
 ```sh
