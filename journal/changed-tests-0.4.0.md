@@ -80,3 +80,39 @@ The reader wrote none of them. A verdict rests on reading unless it names a run.
 | 12 | Missing copies are not shown | The console's `nodes.test.js`, `GroupRoutesTest` | Read |
 | 13 | A split group has no flag | `PeerRecordStatusTest`, `JobRoutesTest.reportsAGroupThatMayBeSplitAsFailed` | Read |
 | 14 | A hole read blocks the event loop | `EventLoopBlockingTest.readsWritesAndMirrorsWithoutBlocking`, which exempts the calls of a known issue | Read |
+
+## Second review: e065d9b4 to c9fd3622
+
+A model that wrote none of these changes read them. No verdict rests on a run, and nothing was restored. No seed, seed count or Spin model changed.
+
+### Weaker, or not confirmed
+
+| Test | Change | Proposed repair |
+|---|---|---|
+| `PartialLinkFaultTest.holdsWritesAfterTheStandbySlowlyReplacesItsPrimaryUnderLoad` | It lost its load, a transform that set the backlog flag of each batch, together with that flag | Give the standby's stores a backlog |
+| `BulkPayloadTest`, shared payloads (86f56b88) | The case in which followers get the payload after the primary is gone. So is the assertion that a follower which missed it stops being an entry node | Assert the new protocol's behaviour in both cases |
+| `FollowerShareTest`, `CatchUpWindowTest` | Deleted. By its names, `IntakeCreditTest` has no case for a restart after an idle period, or for a delay that a sync causes | Add both, if the new credit has these properties |
+| `ChunkEncoderTest` (aaab34c9) | The assertion that no base is read while the link has room is gone. `EncodedTransferTest` covers throughput instead | None, if the additional reads are intended |
+| The history checker's `CellCodec` (f9669a2a) | On the third disk, a block of the same write that is misplaced by a multiple of 61 blocks passes. The other two disks detect every misplacement | None: references need equal blocks |
+| `ChunkCodecTest.refusesBlockThatFailsItsChecksum` (aaab34c9) | The same assertion, through the new encoder. Which checksum refuses the block was not determined | Run it with the block check removed |
+| `AccessControlTest` | The route of a server's logs is a new exemption from the audit | Audit it if logs count as sensitive |
+| `BackupCatalog` | It ignores the retention of scheduled points, which are new. For other causes, it also passes null as the second argument of `withRetention` | Confirm that only scheduled points set that field |
+| `SpillablePayloadTest` (147abd3b) | Four writes instead of five before the volume fills | Confirm that it fails without 1f2f31fc |
+| Planted bugs `lost-payload-never-times-out`, `queued-payload-counts-as-lost` | The ports are coarser: one removes the fetcher's whole periodic step, and the other also replaces its timeout | Remove only the timeout, and only the progress condition |
+
+### As strict, or stricter
+
+| Tests | Reason |
+|---|---|
+| `RequestOracle` (f65cc6f6) | A branch that is kept again after a deletion is now required, not merely allowed |
+| `SilenceMonitor` (f65cc6f6) | The doubling restarts only at a creation, and the full base period is still required. The epochs come from the history under test |
+| `EventLoopBlockingTest`, `RepairTest`, `UnguardedWritersTest`, `FairShareTest`, `IncrementalRepairTest`, `IncrementalCopyTest`, `LostMachineIT` | They lose exemptions or gain assertions and cases |
+| `PrimaryChangeTest`, `SlowReceiverTest`, `SlowNodeResyncTest` | The expected failures lost only their annotation |
+| `BranchSpaceTest` (f7cede7d) | The set-up closes a client. The assertion is unchanged, but the former expected failure may have come from that client instead of the stated bug |
+| `RestoredRegionTest` | It requires the new fence and clears it. The fault and the final check are unchanged |
+| `FlippedBitIT` (d00019a5) | It expects the byte's repair instead of the file's deletion, and still checks the block and the in-sync set |
+| Other cases of `BulkPayloadTest`, `ChunkRelayTest`, `SendWindowTest` | They assert the new protocol with exact counts or unchanged limits |
+| Other cases of `ChunkCodecTest`, `PayloadServerTest`, `RecordChecks` | Every case of `ChunkPayloadTest`, `PayloadCacheTest` and `ServerMoveSimulation` has a port |
+| `EqualChecksumsTest`, `StoreFixture`, `CheckedStateMachine`, `StormModel`, the other fixtures | Interfaces changed, and limits did not |
+| The history checker | It gains faults, clients and promises |
+| The other ported planted bugs | They read as equivalent. All patches applied at efed8549, and none was run |
