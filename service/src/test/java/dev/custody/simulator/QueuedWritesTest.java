@@ -77,7 +77,8 @@ final class QueuedWritesTest {
         int serialMillis = 0;
         while (!replies.getLast().isDone() && pair.scheduler.getTimeMillis() < deadlineMillis) {
             serialMillis += sentSequences.getLast() < writeCount
-                            && replies.get(sentSequences.getLast() - 2).isDone()
+                            && (sentSequences.getLast() == 1
+                                    || replies.get(sentSequences.getLast() - 2).isDone())
                     ? 1
                     : 0;
             idleMillis += replies.get(sentSequences.getLast() - 1).isDone() ? 1 : 0;
