@@ -122,3 +122,22 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Metrics and logs](monitoring.md)
 - [Native libraries and system calls](native-libraries.md)
 - [TLS and credentials](tls.md)
+
+## Further entries
+
+- [Background work on a node with 94 TB](background-work-at-94-tb.md)
+- [Naming the files that a backup changed](changed-files.md)
+- [Encoding chunks: segments, references and a budget](chunk-encoding.md)
+- [The link coordinator at 100 Gb/s](coordinator-load.md)
+- [A failing disk, and what remains of one view of health](failure-detection.md)
+- [Incremental exports and imports](incremental-exports.md)
+- [Tokens that are limited to groups](limited-tokens.md)
+- [Live migration](live-migration.md)
+- [Payloads before references, under the receiver's credit](payloads-before-references.md)
+- [Measurements of 0.4.0](performance-0.4.0.md)
+- [Repairing a damaged index or checksum page by its range](range-repair.md)
+- [Scheduled recovery points](recovery-points.md)
+- [Stopping a region](region-stop.md)
+- [One space ledger for each node](space-ledger.md)
+- [Storm data that behaves like a database's changes](storm-data.md)
+- [Verifying a fleet](verifying-a-fleet.md)
