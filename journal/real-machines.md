@@ -216,3 +216,12 @@ This is not fixed, and the run was not repeated, with or without branches.
   systemd unit's gives 1,024. A node of 32 has about 290 established ones.
 - A machine was lost after run 5, with its log of that run. Run 6 used a replacement.
 - Verification took 100 to 205 s, set by the load host with the largest group. It was 77 s on an earlier build; the difference was not examined.
+
+## Open questions for 0.4.0
+
+Neither has been run: 0.4.0 has no result from separate machines.
+
+1. Chunk payloads are now stored on each replica before their reference is logged (86f56b88). Does a resync stay byte-exact when one node of the
+   losing region, and then all, lose power during it and just after `protected`? Killing a process keeps its unsynced writes, so this needs machines.
+2. On 32 + 32 machines, how long do `group apply` of 4,000 groups (67 s in 0.3.0, target 20 s) and a storm of 600 groups and 30 GB take: detection of the split
+   (3.5 s, target 1.5), stand-down (3.2 s, target 1), and the last and mean group (33.5 and 3.9 s)?
