@@ -116,3 +116,9 @@ A model that wrote none of these changes read them. No verdict rests on a run, a
 | `EqualChecksumsTest`, `StoreFixture`, `CheckedStateMachine`, `StormModel`, the other fixtures | Interfaces changed, and limits did not |
 | The history checker | It gains faults, clients and promises |
 | The other ported planted bugs | They read as equivalent. All patches applied at efed8549, and none was run |
+
+### Not reviewed
+
+`QueuedWritesTest.sendsWaitingWritesTogetherAndAppliesThemInOrder` (826a6dc8) read index -1 when the last write sent was write 1. That state now counts
+towards the test's limit of 200 ms. The limits, the workload and the seed are unchanged. The failure began between d00019a5 and c43d3b1b. Why write 1
+is now sent last was not determined: if it is a resend, the product may be at fault. The change needs a second reader.
