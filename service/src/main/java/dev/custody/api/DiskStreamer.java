@@ -55,6 +55,10 @@ final class DiskStreamer {
 
     void writeContent(long startOffset, OutputStream output) throws IOException {
         SparseStreamWriter writer = new SparseStreamWriter(output, attachment.sizeBytes());
+        Runnable endRetention = calls.repeatCall(
+                groupName,
+                new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId),
+                Attachment.BACKUP_RENEWAL_INTERVAL);
         try {
             long offset = startOffset == attachment.sizeBytes()
                     ? startOffset
@@ -71,6 +75,8 @@ final class DiskStreamer {
         } catch (ApiException exception) {
             // The HTTP status has already been sent.
             writer.writeError(String.valueOf(exception.getMessage()));
+        } finally {
+            endRetention.run();
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +55,18 @@ final class GroupCalls {
     <R extends GroupReply> CompletableFuture<R> startCall(String groupName, GroupRequest<R> request, Duration timeout) {
         CallerScope.checkGroup(groupName);
         return groupClient.call(Names.deriveGroupId(groupName), request, timeout);
+    }
+
+    /** Sends {@code request} after each {@code interval} and ignores the replies, until the result is run. */
+    Runnable repeatCall(String groupName, GroupRequest<?> request, Duration interval) {
+        CallerScope.checkGroup(groupName);
+        Future<?> repetition = ForkJoinPool.commonPool()
+                .scheduleWithFixedDelay(
+                        () -> groupClient.call(Names.deriveGroupId(groupName), request, interval),
+                        interval.toMillis(),
+                        interval.toMillis(),
+                        TimeUnit.MILLISECONDS);
+        return () -> repetition.cancel(false);
     }
 
     <R extends GroupReply> R callGroup(String groupName, GroupRequest<R> request, Duration timeout) {

@@ -99,6 +99,15 @@ public final class DiskHandle {
                 callback);
     }
 
+    /** Keeps the backup, if this is a handle on one, from expiry until the handle is revoked. */
+    public void retainBackup() {
+        if (attachment.backupId() != null && revocation == null) {
+            group.callUntilAnswered(
+                    new GroupRequest.ListAllocation(attachment, 0, 0),
+                    _ -> group.loop().schedule(Attachment.BACKUP_RENEWAL_INTERVAL, this::retainBackup));
+        }
+    }
+
     /** Runs {@code callback} once the group would serve a request at once, unless the handle is revoked first. One call at a time. */
     public void awaitAdmission(boolean isWrite, Runnable callback) {
         admissionCall =

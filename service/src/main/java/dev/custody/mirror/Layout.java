@@ -3,10 +3,12 @@ package dev.custody.mirror;
 import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.PointSchedule;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * so a disk keeps its block addresses.
  *
  * @param lastDeletion the latest deletion of a group of this name. A standby can skip that deletion's own snapshot
+ * @param removedSchedules the last recovery point schedules, if {@code spec} no longer has any
  */
 public record Layout(
         @Wire(1) @Stored("spec") GroupSpec spec,
         @Wire(2) @Stored("diskNames") List<String> diskNames,
-        @Wire(3) @Stored("lastDeletion") @Nullable Deletion lastDeletion) {
+        @Wire(3) @Stored("lastDeletion") @Nullable Deletion lastDeletion,
+        @Wire(8) @Stored("removedSchedules") List<PointSchedule> removedSchedules) {
     /** {@code epoch} is the highest that the deleting region knew, and {@code previousEpoch} that of the deletion before, or 0. With {@code purgesPoints}, it also deletes the group's scheduled points. */
     public record Deletion(
             @Wire(1) @Stored("previousEpoch") long previousEpoch,
@@ -29,8 +33,12 @@ public record Layout(
             @Wire(3) @Stored("labels") Map<String, String> labels,
             @Wire(4) @Stored("purgesPoints") boolean purgesPoints) {}
 
+    public Layout {
+        removedSchedules = Objects.requireNonNullElse(removedSchedules, List.of());
+    }
+
     public Layout(GroupSpec spec, List<String> diskNames) {
-        this(spec, diskNames, null);
+        this(spec, diskNames, null, List.of());
     }
 
     public static Layout create(GroupSpec spec) {
@@ -40,11 +48,23 @@ public record Layout(
     public Layout withSpec(GroupSpec newSpec) {
         Stream<String> newNames = newSpec.listDisks().stream().map(DiskSpec::name);
         return new Layout(
-                newSpec, Stream.concat(diskNames.stream(), newNames).distinct().toList(), lastDeletion);
+                newSpec,
+                Stream.concat(diskNames.stream(), newNames).distinct().toList(),
+                lastDeletion,
+                newSpec.recoveryPoints().isEmpty() ? listLatestSchedules() : List.of());
     }
 
     public Layout withLastDeletion(@Nullable Deletion deletion) {
-        return new Layout(spec, diskNames, deletion);
+        return new Layout(spec, diskNames, deletion, removedSchedules);
+    }
+
+    /** Returns the layout that the group's deletion leaves. */
+    public Layout withoutDisks(Deletion deletion) {
+        return new Layout(spec.withServers(spec.name(), List.of()), List.of(), deletion, removedSchedules);
+    }
+
+    public List<PointSchedule> listLatestSchedules() {
+        return spec.recoveryPoints().isEmpty() ? removedSchedules : spec.recoveryPoints();
     }
 
     /** Returns the epoch of {@link #lastDeletion}, or 0. */

@@ -297,6 +297,7 @@ final class Negotiation implements Phase {
             sendAnswer(answer);
             return;
         }
+        shard.loop().execute(handle::retainBackup);
         connection.addEndListener(hasReceivedDisconnect ->
                 shard.loop().execute(hasReceivedDisconnect ? handle::closeHandle : handle::abortHandle));
         channel.closeFuture().addListener(_ -> shard.loop().execute(connection::recordEnd));

@@ -39,6 +39,10 @@ final class ModelDisk {
         handle = ((AttachResult.Attached) result).handle();
     }
 
+    void retainBackup() {
+        loop.execute(handle::retainBackup);
+    }
+
     void close() {
         loop.execute(handle::closeHandle);
     }

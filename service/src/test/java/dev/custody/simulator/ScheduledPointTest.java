@@ -10,6 +10,7 @@ import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
@@ -94,6 +95,64 @@ class ScheduledPointTest {
         fixture.skipTime(Duration.ofDays(29));
         assertStoredIds(lastOfPeriod.id(), newest.id());
         fixture.skipTime(Duration.ofDays(1));
+        assertStoredIds(newest.id());
+    }
+
+    @Test
+    void keepsTheLastPointOfADeletedGroupWhoseNameIsReused() {
+        fixture.applySchedules(
+                new PointSchedule(10_000, 60_000),
+                new PointSchedule(
+                        Duration.ofDays(2).toMillis(), Duration.ofDays(30).toMillis()));
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        Point last = fixture.writePoint();
+        fixture.disk.close();
+        completeJob(north, JobAction.DELETE_GROUP, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        BackupFixture.applySpec(north, spec);
+        pair.awaitStatus(south, _ -> !fixture.listIds(south).getLast().equals(last.id()));
+
+        fixture.skipTime(Duration.ofDays(29));
+        fixture.sites.forEach(site -> fixture.checkContent(site, last));
+        fixture.skipTime(Duration.ofDays(1));
+        fixture.sites.forEach(site -> assertThat(fixture.listIds(site)).doesNotContain(last.id()));
+    }
+
+    @Test
+    void expiresByTheLastScheduleEvenIfNoDeltaHadItsSpec() {
+        Point point = fixture.writePoint();
+        pair.cutLink();
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        BackupFixture.applySpec(north, spec.withRecoveryPoints(List.of(new PointSchedule(60_000, 7_200_000))));
+        BackupFixture.applySpec(north, spec.withRecoveryPoints(List.of()));
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+
+        fixture.skipTime(Duration.ofMinutes(110));
+        fixture.sites.forEach(site -> fixture.checkContent(site, point));
+        fixture.skipTime(Duration.ofMinutes(10));
+        assertStoredIds();
+    }
+
+    @Test
+    void keepsAPointWhileAnIdleClientIsAttachedAcrossAChangeOfPrimary() {
+        Point point = fixture.writePoint();
+        Point newest = fixture.writePoint();
+        fixture.skipTime(Duration.ofMinutes(59));
+        var reader = new ModelDisk(north, GROUP_NAME, point.id(), point.content());
+        reader.retainBackup();
+
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        assertThat(pair.findPrimary(north))
+                .isNotEqualTo(north.region().listNodes().getFirst());
+        pair.findPrimary(north).crash();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        reader.checkAll();
+
+        reader.close();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
         assertStoredIds(newest.id());
     }
 

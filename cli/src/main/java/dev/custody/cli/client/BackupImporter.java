@@ -132,11 +132,19 @@ public final class BackupImporter {
         totalBytesListener.accept(readBytes);
     }
 
+    /** The label is checked after the attach, so every write that follows the import's end fences this connection. */
     private NbdClient connectDisk(String diskName, long epoch, int nodeIndex) throws IOException {
-        getEpochOfIncompleteGroup();
         URI gateway = retrier.retryRequest(
                 () -> region.chooseGateway(order.groupName().hashCode() + nodeIndex));
-        return NbdClient.connect(gateway, "%s/%s@%d".formatted(order.groupName(), diskName, epoch), WRITE_TIMEOUT);
+        NbdClient client =
+                NbdClient.connect(gateway, "%s/%s@%d".formatted(order.groupName(), diskName, epoch), WRITE_TIMEOUT);
+        try {
+            getEpochOfIncompleteGroup();
+            return client;
+        } catch (RuntimeException exception) {
+            client.close();
+            throw exception;
+        }
     }
 
     /** Throws unless the group still belongs to this import. */

@@ -45,6 +45,9 @@ record DiskFileReader(Path path, ExportManifest.Disk disk, boolean isIncrement) 
             var stream = new SparseStreamReader(input);
             checkSize(stream.getSizeBytes());
             for (Chunk chunk = stream.readChunk(); chunk != null; chunk = stream.readChunk()) {
+                if (chunk.offset() % BLOCK_BYTES != 0) {
+                    throw new IOException("offset=%d is no multiple of %d".formatted(chunk.offset(), BLOCK_BYTES));
+                }
                 consumer.accept(chunk);
             }
             input.transferTo(OutputStream.nullOutputStream());

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes chunks to a live disk over NBD, in batches. After a failure, a new connection repeats the batch and so fences the old one. */
+/** Writes disjoint chunks to a live disk over NBD, in batches. After a failure, a new connection repeats the batch and so fences the old one. */
 final class DiskUpload implements Closeable {
     private static final int BATCH_BYTES = 32 << 20;
     private static final int MAX_ZEROES_BYTES = 1 << 30;
@@ -41,11 +41,7 @@ final class DiskUpload implements Closeable {
     }
 
     void addChunk(Chunk chunk) {
-        // NBD does not order requests in flight, so those of one batch must not overlap.
-        if (batchBytes >= BATCH_BYTES
-                || (!batch.isEmpty()
-                        && chunk.offset()
-                                < batch.getLast().offset() + batch.getLast().length())) {
+        if (batchBytes >= BATCH_BYTES) {
             writeBatch();
         }
         batch.add(chunk);

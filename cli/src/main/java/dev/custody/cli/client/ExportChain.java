@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,36 +57,23 @@ public final class ExportChain {
         return List.copyOf(exports.getLast().readersByDisk().keySet());
     }
 
-    /** Passes on the writes that, in this order, turn an empty disk into the last backup's. Throws after any file that is damaged. */
+    /**
+     * Passes on the writes that turn an empty disk into the last backup's. Each has final content, so they may be repeated in any
+     * order, by overlapping imports too. Throws after any file that is damaged.
+     */
     void readDisk(String diskName, Consumer<Chunk> consumer) throws IOException {
-        // After a restore in place, a backup can lack a disk of the one before, or have a smaller one.
-        List<DiskFileReader> readers = exports.reversed().stream()
-                .map(export -> export.readersByDisk().get(diskName))
-                .takeWhile(Objects::nonNull)
-                .toList()
-                .reversed();
-        for (int index = 0; index < readers.size(); index++) {
-            long endOffset = readers.stream()
-                    .skip(index)
-                    .mapToLong(reader -> reader.disk().sizeBytes())
-                    .min()
-                    .orElseThrow();
-            readers.get(index).readChunks(chunk -> {
-                if (chunk.offset() < endOffset) {
-                    consumer.accept(truncateChunk(chunk, endOffset - chunk.offset()));
-                }
-            });
+        var overwritten = new OverwrittenBlocks();
+        long minSizeBytes = Long.MAX_VALUE;
+        for (Export export : exports.reversed()) {
+            // After a restore in place, a backup can lack a disk of the one before, or have a smaller one.
+            DiskFileReader reader = export.readersByDisk().get(diskName);
+            if (reader == null) {
+                return;
+            }
+            long endOffset = Math.min(minSizeBytes, reader.disk().sizeBytes());
+            reader.readChunks(chunk -> overwritten.filterChunk(chunk, endOffset, reader.isIncrement(), consumer));
+            minSizeBytes = endOffset;
         }
-    }
-
-    private static Chunk truncateChunk(Chunk chunk, long maxLength) {
-        return chunk.length() <= maxLength
-                ? chunk
-                : new Chunk(
-                        chunk.offset(),
-                        maxLength,
-                        Arrays.copyOf(chunk.data(), (int) Math.min(chunk.data().length, maxLength)),
-                        false);
     }
 
     private static Export readExport(Path directory) throws IOException {

@@ -89,7 +89,7 @@ final class BackupExpiry {
         List<PointSchedule> schedules = state.getPoints().listSchedules();
         RetentionClock.Shortage shortage = getClock().findShortage();
         long nowMillis = readClockMillis();
-        return getClock().isChangedBy(schedules)
+        return getClock().isChangedBy(state.getPoints().listLatestSchedules())
                 || (shortage != null && shortage.endMillis() <= nowMillis)
                 || state.listBackups().stream()
                         .anyMatch(backup -> needsClockEntry(backup, schedules.isEmpty(), nowMillis));
@@ -126,6 +126,7 @@ final class BackupExpiry {
     private boolean mayExpire(@Nullable StoredBackup backup) {
         return backup != null
                 && retention.isDueToExpire(backup.label())
+                && !context.getBackupReaders().mayHaveReader(backup.label().id())
                 && new ChangeRules(context).checkBackupDeletion(backup) == null;
     }
 

@@ -100,6 +100,7 @@ final class PointThinning {
         List<String> candidateIds = context.getProposed().getPoints().listThinnablePoints().stream()
                 .map(point -> point.label().id())
                 .filter(pointId -> !exemptIds.contains(pointId)
+                        && !context.getBackupReaders().mayHaveReader(pointId)
                         && !new BackupRetention(context).isAwaitedByRequest(pointId)
                         && new ChangeRules(context).checkBackupUnused(pointId) == null)
                 .toList();

@@ -68,6 +68,7 @@ public final class DiskReader {
                                 ? owner.label().describeMissingFork(region)
                                 : "region %s holds no backup %s".formatted(region, request.backupId()));
             }
+            context.getBackupReaders().renewLease(request.backupId());
             layout = backup.layout();
         } else if (!custody.current().isActive()) {
             return refuseAttach(
@@ -126,6 +127,10 @@ public final class DiskReader {
     }
 
     public void listAllocation(GroupRequest.ListAllocation request, Consumer<? super Allocation> respond) {
+        context.getBackupReaders().renewLease(request.sinceBackupId());
+        if (request.length() == 0) {
+            context.getBackupReaders().renewLease(request.attachment().backupId());
+        }
         Long baseLayerId = findBaseLayerId(request.attachment(), request.sinceBackupId());
         if (baseLayerId == null) {
             respond.accept(new Allocation(DiskError.UNKNOWN_BACKUP, List.of(), 0));

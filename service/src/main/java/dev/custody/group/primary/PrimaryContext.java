@@ -54,6 +54,7 @@ public final class PrimaryContext {
     private final AdmissionQueue chunkQueue;
 
     private final ChangeSizes changeSizes = new ChangeSizes(this);
+    private final BackupReaders backupReaders;
     private boolean stopped;
 
     public PrimaryContext(
@@ -73,6 +74,7 @@ public final class PrimaryContext {
         this.layers = layers;
         this.shard = shard;
         this.scans = scans;
+        this.backupReaders = new BackupReaders(shard.loop());
         this.space = space;
         this.stateBudget = stateBudget;
         this.admission = writeAdmission;
@@ -80,6 +82,10 @@ public final class PrimaryContext {
         this.writeQueue = new AdmissionQueue(admission, admission.createWriteMeter());
         this.readQueue = new AdmissionQueue(admission, new WaitMeter(shard.loop(), new WaitTimes()));
         this.chunkQueue = new AdmissionQueue(admission, admission.createChunkMeter());
+    }
+
+    public BackupReaders getBackupReaders() {
+        return backupReaders;
     }
 
     public UUID getGroupId() {

@@ -1,6 +1,7 @@
 package dev.custody.group.rpc;
 
 import dev.custody.model.Wire;
+import java.time.Duration;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ public record Attachment(
         @Wire(6) long logIndex,
         @Wire(7) long recoveryTerm,
         @Wire(8) @Nullable Long handoverConnectionId) {
+    /** A client keeps a backup from expiry with one empty {@link GroupRequest.ListAllocation} in each such interval. */
+    public static final Duration BACKUP_RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
     /** The export name has {@code instanceId} for a managed server, {@code instanceNumber} for an external one, or neither. */
     public record ServerIdentity(
             @Wire(1) @Nullable UUID instanceId,

@@ -163,7 +163,7 @@ public final class BackupTable {
     }
 
     void advanceClock(GroupCommand.AdvanceRetentionClock advance, RecoveryPoints points) {
-        clock.advanceTime(advance.elapsedMillis(), points.listSchedules());
+        clock.advanceTime(advance.elapsedMillis(), points.listLatestSchedules());
         backups.replaceAll((backupId, backup) ->
                 clock.updateTimers(backup, retentionMillisByBackupId.remove(backupId), advance.timeMillis()));
         points.supersedePoints(advance.elapsedMillis())

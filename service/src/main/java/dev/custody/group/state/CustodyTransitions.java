@@ -123,8 +123,7 @@ record CustodyTransitions(
         chain.replaceHead(
                 logIndex,
                 chain.getNewest().layerId(),
-                Layout.create(spec.withServers(spec.name(), List.of()))
-                        .withLastDeletion(describeDeletion(layout, purgesPoints)),
+                layout.withoutDisks(describeDeletion(layout, purgesPoints)),
                 deletion.request().timeMillis(),
                 editor);
         editor.writeBlocks(logIndex);

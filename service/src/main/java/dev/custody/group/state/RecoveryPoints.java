@@ -40,6 +40,12 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
                 : layout.spec().recoveryPoints();
     }
 
+    /** Returns the schedules of the latest spec that had any, which a standby may never have received. */
+    public List<PointSchedule> listLatestSchedules() {
+        Layout layout = chain.getLayout();
+        return layout == null || Names.isDrillName(layout.spec().name()) ? List.of() : layout.listLatestSchedules();
+    }
+
     /** Lists the manual and scheduled points of all histories, by epoch and then in log order. */
     public List<StoredBackup> listPoints() {
         return streamPoints().sorted(LOG_ORDER).toList();
@@ -132,7 +138,8 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
     /**
      * Returns the scheduled points whose retention begins at {@code elapsedMillis}. A point is the latest state until the next one
      * is taken, so its retention begins then, or when the schedule ends. Otherwise the first write after an idle period would expire
-     * the last point that precedes it.
+     * the last point that precedes it. Only a descendant is a successor, so the last point of an abandoned history has none, and gets
+     * the longest retention.
      */
     List<StoredBackup> supersedePoints(long elapsedMillis) {
         List<StoredBackup> points =
@@ -142,12 +149,21 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
             StoredBackup point = points.get(index);
             Backup label = point.label();
             BackupTimers timers = requireNonNull(point.timers());
-            if (label.supersededTimeMillis() == null && index + 1 < points.size()) {
-                long successorTimeMillis = points.get(index + 1).label().sealTimeMillis();
+            List<StoredBackup> laterPoints = points.subList(index + 1, points.size());
+            StoredBackup successor = label.supersededTimeMillis() != null
+                    ? null
+                    : laterPoints.stream()
+                            .filter(later -> later.descendsFrom(point))
+                            .findFirst()
+                            .orElse(null);
+            if (successor != null) {
+                long successorTimeMillis = successor.label().sealTimeMillis();
                 superseded.add(point.withLabel(label.withRetention(label.retentionMillis(), successorTimeMillis))
                         .withTimers(timers.withSupersession(elapsedMillis)));
             } else if (timers.supersededMillis() == null
-                    && (label.supersededTimeMillis() != null || listSchedules().isEmpty())) {
+                    && (label.supersededTimeMillis() != null
+                            || !laterPoints.isEmpty()
+                            || listSchedules().isEmpty())) {
                 superseded.add(point.withTimers(timers.withSupersession(elapsedMillis)));
             }
         }
