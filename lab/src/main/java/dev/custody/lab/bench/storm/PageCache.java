@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.function.Predicate;
 
 /** Evicts given files from the page cache, which needs no privilege and leaves other programs' pages alone. */
 @SuppressWarnings("restricted")
@@ -31,10 +32,14 @@ public final class PageCache {
 
     /** Dirty pages stay. Files may be deleted meanwhile. */
     public static void evictFiles(Path directory) throws IOException {
+        evictFiles(directory, _ -> true);
+    }
+
+    public static void evictFiles(Path directory, Predicate<Path> isSelected) throws IOException {
         Files.walkFileTree(directory, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if (attributes.isRegularFile() && !evictFile(file) && Files.exists(file)) {
+                if (attributes.isRegularFile() && isSelected.test(file) && !evictFile(file) && Files.exists(file)) {
                     throw new IOException("cannot evict file=%s from the page cache".formatted(file));
                 }
                 return FileVisitResult.CONTINUE;

@@ -14,29 +14,26 @@ import dev.custody.lab.bench.Installation;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.model.JobAction;
+import dev.custody.model.Names;
 import dev.custody.model.Protection;
+import dev.custody.model.Shards;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The benchmark's groups, which are active in north. Each has one disk for fio and one for a {@link Replay}. */
+/** The benchmark's groups, which are active in north. */
 final class BenchGroups {
-    static final String FIO_DISK = "fio";
     static final String REPLAY_DISK = "replay";
-
-    /** A group, and the node through which a client reaches it. */
-    record Target(String groupName, URI gateway) {
-        String formatFioUrl() {
-            return "%s/%s/%s".formatted(gateway, groupName, FIO_DISK);
-        }
-
-        static List<String> listFioUrls(List<Target> targets) {
-            return targets.stream().map(Target::formatFioUrl).toList();
-        }
-    }
+    private static final String LOAD_DISK = "fio";
+    private static final String MAIN_PREFIX = "bench-";
+    private static final String SUSTAINED_PREFIX = "sustained-";
+    private static final String FLEET_PREFIX = "fleet-";
+    private static final int SUSTAINED_GROUP_COUNT = 4;
+    private static final int FLEET_DISKS_PER_GROUP = 8;
 
     private final LocalCluster cluster;
     private final ClusterClient client;
@@ -48,23 +45,48 @@ final class BenchGroups {
         this.operations = new GroupOperations(client, timeout, warningListener);
     }
 
-    void createGroups(int groupCount, long fioDiskBytes, long replayDiskBytes) throws IOException {
-        var disks = List.of(
-                new GroupFile.Disk(FIO_DISK, Long.toString(fioDiskBytes)),
-                new GroupFile.Disk(REPLAY_DISK, Long.toString(replayDiskBytes)));
-        var servers = List.of(new GroupFile.Server("server", null, null, null, null, disks));
-        operations.applyGroups(IntStream.range(0, groupCount)
-                .mapToObj(index -> new GroupFile.Group("bench-" + index, NORTH, null, null, null, null, servers))
-                .toList());
+    /** Each has one disk for a {@link LoadGenerator} and one for a {@link Replay}. */
+    void createGroups(int groupCount, long loadDiskBytes, long replayDiskBytes) throws IOException {
+        applyGroups(
+                IntStream.range(0, groupCount).mapToObj(index -> MAIN_PREFIX + index),
+                List.of(createDisk(LOAD_DISK, loadDiskBytes), createDisk(REPLAY_DISK, replayDiskBytes)));
+    }
+
+    /** The groups share one shard, so that less data exceeds the log. */
+    void createSustainedGroups(long diskBytes) throws IOException {
+        applyGroups(
+                Stream.iterate(0, index -> index + 1)
+                        .map(index -> SUSTAINED_PREFIX + index)
+                        .filter(name -> Shards.getShardIndex(Names.deriveGroupId(name)) == 0)
+                        .limit(SUSTAINED_GROUP_COUNT),
+                List.of(createDisk(LOAD_DISK, diskBytes)));
+    }
+
+    void createFleetGroups(int diskCount, long diskBytes) throws IOException {
+        applyGroups(
+                IntStream.range(0, Math.ceilDiv(diskCount, FLEET_DISKS_PER_GROUP))
+                        .mapToObj(index -> FLEET_PREFIX + index),
+                IntStream.range(0, FLEET_DISKS_PER_GROUP)
+                        .mapToObj(index -> createDisk(LOAD_DISK + index, diskBytes))
+                        .toList());
     }
 
     List<Target> listPrimaryTargets() {
-        return listGroups().stream()
-                .map(group -> new Target(
-                        group.name(),
-                        cluster.readState()
-                                .getNode(requireNonNull(group.primary(), group.name()))
-                                .nbdUrl()))
+        return listPrimaryTargets(MAIN_PREFIX);
+    }
+
+    List<Target> listSustainedTargets() {
+        return listPrimaryTargets(SUSTAINED_PREFIX);
+    }
+
+    /** Spreads each group's disks over all nodes, because a server does not know the primary. */
+    List<Target> listFleetTargets(int diskCount) {
+        List<LocalNode> nodes = cluster.listNodes(NORTH);
+        return IntStream.range(0, diskCount)
+                .mapToObj(index -> new Target(
+                        FLEET_PREFIX + index / FLEET_DISKS_PER_GROUP,
+                        LOAD_DISK + index % FLEET_DISKS_PER_GROUP,
+                        nodes.get(index % nodes.size()).nbdUrl()))
                 .toList();
     }
 
@@ -128,12 +150,34 @@ final class BenchGroups {
         operations.runJob(action, region, GroupSelection.ALL, action == JobAction.TAKEOVER);
     }
 
+    private static GroupFile.Disk createDisk(String name, long byteCount) {
+        return new GroupFile.Disk(name, Long.toString(byteCount));
+    }
+
+    private void applyGroups(Stream<String> names, List<GroupFile.Disk> disks) throws IOException {
+        var servers = List.of(new GroupFile.Server("server", null, null, null, null, disks));
+        operations.applyGroups(names.map(name -> new GroupFile.Group(name, NORTH, null, null, null, null, servers))
+                .toList());
+    }
+
+    private List<Target> listPrimaryTargets(String namePrefix) {
+        return listGroups().stream()
+                .filter(group -> group.name().startsWith(namePrefix))
+                .map(group -> new Target(
+                        group.name(),
+                        LOAD_DISK,
+                        cluster.readState()
+                                .getNode(requireNonNull(group.primary(), group.name()))
+                                .nbdUrl()))
+                .toList();
+    }
+
     private Target replaceGateway(Target target, int groupIndex) {
         List<URI> otherGateways = cluster.listNodes(NORTH).stream()
                 .map(LocalNode::nbdUrl)
                 .filter(url -> !url.equals(target.gateway()))
                 .toList();
-        return new Target(target.groupName(), otherGateways.get(groupIndex % otherGateways.size()));
+        return target.withGateway(otherGateways.get(groupIndex % otherGateways.size()));
     }
 
     private List<GroupView> listGroups() {

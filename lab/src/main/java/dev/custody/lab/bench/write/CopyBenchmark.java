@@ -1,6 +1,5 @@
 package dev.custody.lab.bench.write;
 
-import static dev.custody.lab.bench.write.BenchGroups.Target.listFioUrls;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 
@@ -69,7 +68,7 @@ final class CopyBenchmark {
     /** The time starts once the regions have found each other again. */
     private CopyReport.Result measureSeeding() throws IOException {
         link.cutLink();
-        fio.fillDisks(listFioUrls(groups.listPrimaryTargets()), parameters.dataBytes());
+        fio.fillDisks(groups.listPrimaryTargets(), parameters.dataBytes());
         prepareColdStart();
         link.healLink();
         for (long initialBytes = measureWrittenBytes(); measureWrittenBytes() - initialBytes < CopyReport.MIB; ) {

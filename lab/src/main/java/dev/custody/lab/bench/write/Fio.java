@@ -12,22 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Runs fio's NBD engine, with one job for each export. Every block that it writes is incompressible and carries its
- * offset and a checksum, which {@link #verifyDisks} checks.
- */
-final class Fio {
-    /** An access pattern, as fio's options. */
-    record Pattern(String mode, String blockSize, int queueDepth, List<String> extraOptions) {
-        Pattern(String mode, String blockSize, int queueDepth, String... extraOptions) {
-            this(mode, blockSize, queueDepth, List.of(extraOptions));
-        }
-
-        boolean isWrite() {
-            return mode.endsWith("write");
-        }
-    }
-
+/** Runs fio's NBD engine, which does not support TLS. */
+final class Fio implements LoadGenerator {
     private static final List<String> CHECKSUM_OPTIONS =
             List.of("--verify=crc32c", "--verify_interval=4k", "--verify_state_save=0");
 
@@ -50,22 +36,28 @@ final class Fio {
         }
     }
 
-    /** Writes the first {@code byteCount} bytes of each export once. */
-    void fillDisks(List<String> exportUrls, long byteCount) throws IOException {
-        runJobs(new Pattern("write", "1m", 4, "--size=" + byteCount), exportUrls, Duration.ZERO);
+    @Override
+    public void fillDisks(List<Target> targets, long byteCount) throws IOException {
+        runJobs(Pattern.FILL, targets, Duration.ZERO, List.of("--size=" + byteCount));
     }
 
-    /** Throws if any block has a wrong offset or checksum. */
-    void verifyDisks(List<String> exportUrls) throws IOException {
+    @Override
+    public void verifyDisks(List<Target> targets) throws IOException {
         List<String> options = new ArrayList<>(CHECKSUM_OPTIONS);
         options.add("--verify_fatal=1");
-        runJobs(new Pattern("read", "1m", 4, options), exportUrls, Duration.ZERO);
+        runJobs(Pattern.VERIFICATION, targets, Duration.ZERO, options);
     }
 
-    /** Repeats the pattern for {@code runtime}, or makes one pass if that is zero. Throws after any I/O error. */
-    Throughput runJobs(Pattern pattern, List<String> exportUrls, Duration runtime) throws IOException {
+    @Override
+    public Throughput runPattern(Pattern pattern, List<Target> targets, Duration runtime) throws IOException {
+        return runJobs(pattern, targets, runtime, List.of());
+    }
+
+    /** Makes one pass if {@code runtime} is zero. */
+    private Throughput runJobs(Pattern pattern, List<Target> targets, Duration runtime, List<String> extraOptions)
+            throws IOException {
         Path directory = Files.createTempDirectory(workDirectory, "fio-");
-        runProcess(buildCommand(pattern, exportUrls, runtime), directory, runtime.plus(timeout));
+        runProcess(buildCommand(pattern, targets, runtime, extraOptions), directory, runtime.plus(timeout));
         String output = Files.readString(directory.resolve("result.json"));
         // The NBD engine prints a line for each connection before the document.
         JsonNode statistics = Json.MAPPER
@@ -80,10 +72,11 @@ final class Fio {
                 Throughput.toMillis(percentiles.required("50.000000").asLong()),
                 Throughput.toMillis(percentiles.required("99.000000").asLong()),
                 Throughput.toMillis(statistics.requiredAt("/lat_ns/max").asLong()),
-                sumRateLogs(directory, exportUrls.size(), runtime));
+                sumRateLogs(directory, targets.size(), runtime));
     }
 
-    private static List<String> buildCommand(Pattern pattern, List<String> exportUrls, Duration runtime) {
+    private static List<String> buildCommand(
+            Pattern pattern, List<Target> targets, Duration runtime, List<String> extraOptions) {
         List<String> command = new ArrayList<>(List.of(
                 "fio",
                 "--output-format=json",
@@ -95,10 +88,17 @@ final class Fio {
                 "--lat_percentiles=1",
                 "--write_iops_log=rate",
                 "--log_avg_msec=1000",
-                "--rw=" + pattern.mode(),
-                "--bs=" + pattern.blockSize(),
+                "--rw=" + (pattern.order() == Pattern.Order.SEQUENTIAL ? "" : "rand")
+                        + (pattern.isWrite() ? "write" : "read"),
+                "--bs=" + pattern.requestBytes(),
                 "--iodepth=" + pattern.queueDepth()));
-        command.addAll(pattern.extraOptions());
+        command.addAll(extraOptions);
+        if (pattern.order() == Pattern.Order.ZIPF) {
+            command.add("--random_distribution=zipf:" + Pattern.ZIPF_EXPONENT);
+        }
+        if (pattern.maxRequestsPerSecond() > 0) {
+            command.add("--rate_iops=" + pattern.maxRequestsPerSecond());
+        }
         if (!runtime.isZero()) {
             command.addAll(List.of("--time_based", "--runtime=" + runtime.toSeconds()));
         }
@@ -106,7 +106,8 @@ final class Fio {
             command.addAll(CHECKSUM_OPTIONS);
             command.add("--do_verify=0");
         }
-        exportUrls.forEach(url -> command.addAll(List.of("--name=disk", "--uri=" + url)));
+        targets.forEach(target -> command.addAll(
+                List.of("--name=disk", "--uri=%s/%s".formatted(target.gateway(), target.formatExportName()))));
         return command;
     }
 

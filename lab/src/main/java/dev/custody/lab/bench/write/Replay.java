@@ -3,35 +3,28 @@ package dev.custody.lab.bench.write;
 import static dev.custody.lab.bench.write.BlockRequest.SECTOR_BYTES;
 
 import dev.custody.cli.nbd.NbdClient;
-import dev.custody.lab.bench.Distribution;
 import dev.custody.lab.bench.ParallelTasks;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ObjLongConsumer;
-import java.util.stream.LongStream;
 
 /** Sends requests to one disk, and compares every read with a model. Unlike fio, it detects a lost overwrite. */
 final class Replay {
     private static final int MAX_ZEROED_BYTES = 1 << 30;
     private static final int VERIFICATION_QUEUE_DEPTH = 32;
 
-    private record Completion(byte[] readData, long latencyNanos) {}
-
-    private record SentRequest(BlockRequest request, CompletableFuture<Completion> reply) {}
+    private record SentRequest(BlockRequest request, CompletableFuture<byte[]> reply) {}
 
     private final URI gateway;
     private final String exportName;
     private final Iterator<BlockRequest> requests;
     private final DiskModel model = new DiskModel();
-    private final LongStream.Builder latenciesNanos = LongStream.builder();
-    private long writtenBytes;
-    private long readBytes;
 
     Replay(URI gateway, String exportName, Iterator<BlockRequest> requests) {
         this.gateway = gateway;
@@ -42,31 +35,15 @@ final class Replay {
     /** Zeroes the disks, and then runs the replays concurrently. */
     static Throughput runReplays(List<Replay> replays, int queueDepth) throws IOException {
         ParallelTasks.runForEach(replays, replays.size(), Replay::zeroDisk);
-        long startNanos = System.nanoTime();
-        ParallelTasks.runForEach(replays, replays.size(), replay -> replay.runTimed(queueDepth));
-        double seconds = (System.nanoTime() - startNanos) / 1e9;
-        long[] latencies = replays.stream()
-                .flatMapToLong(replay -> replay.latenciesNanos.build())
-                .toArray();
-        var latencyMillis =
-                Distribution.summarizeValues(Arrays.stream(latencies).mapToDouble(Throughput::toMillis));
-        long writtenBytes =
-                replays.stream().mapToLong(replay -> replay.writtenBytes).sum();
-        long readBytes = replays.stream().mapToLong(replay -> replay.readBytes).sum();
-        return new Throughput(
-                latencies.length,
-                writtenBytes,
-                Math.round(latencies.length / seconds),
-                Throughput.computeRatio((writtenBytes + readBytes) / seconds, 1e6),
-                latencyMillis.p50(),
-                latencyMillis.p99(),
-                latencyMillis.max(),
-                List.of());
+        var recorder = new ThroughputRecorder();
+        ParallelTasks.runForEach(
+                replays, replays.size(), replay -> replay.sendRequests(replay.requests, queueDepth, recorder));
+        return recorder.summarizeRun(Duration.ZERO);
     }
 
     /** Throws unless the disk holds the last write to every sector. */
     void verifyDisk() throws IOException {
-        sendRequests(model.listCoveringReads().iterator(), VERIFICATION_QUEUE_DEPTH, (_, _) -> {});
+        sendRequests(model.listCoveringReads().iterator(), VERIFICATION_QUEUE_DEPTH, new ThroughputRecorder());
     }
 
     private void zeroDisk() throws IOException {
@@ -77,16 +54,7 @@ final class Replay {
         }
     }
 
-    private void runTimed(int queueDepth) throws IOException {
-        sendRequests(requests, queueDepth, (request, latencyNanos) -> {
-            latenciesNanos.add(latencyNanos);
-            long byteCount = (long) request.sectorCount() * SECTOR_BYTES;
-            writtenBytes += request.write() ? byteCount : 0;
-            readBytes += request.write() ? 0 : byteCount;
-        });
-    }
-
-    private void sendRequests(Iterator<BlockRequest> source, int queueDepth, ObjLongConsumer<BlockRequest> listener)
+    private void sendRequests(Iterator<BlockRequest> source, int queueDepth, ThroughputRecorder recorder)
             throws IOException {
         try (NbdClient client = NbdClient.connect(gateway, exportName)) {
             Queue<SentRequest> sentRequests = new ArrayDeque<>();
@@ -94,19 +62,19 @@ final class Replay {
                 BlockRequest request = source.next();
                 while (sentRequests.size() == queueDepth
                         || sentRequests.stream().map(SentRequest::request).anyMatch(request::conflictsWith)) {
-                    finishRequest(client, sentRequests.remove(), listener);
+                    finishRequest(client, sentRequests.remove());
                 }
-                sentRequests.add(new SentRequest(request, sendRequest(client, request)));
+                sentRequests.add(new SentRequest(request, sendRequest(client, request, recorder)));
             }
             for (SentRequest sent : sentRequests) {
-                finishRequest(client, sent, listener);
+                finishRequest(client, sent);
             }
         }
     }
 
-    private CompletableFuture<Completion> sendRequest(NbdClient client, BlockRequest request) {
+    private CompletableFuture<byte[]> sendRequest(NbdClient client, BlockRequest request, ThroughputRecorder recorder) {
         long offset = request.firstSector() * SECTOR_BYTES;
-        long startNanos = System.nanoTime();
+        long startNanos = recorder.getElapsedNanos();
         CompletableFuture<byte[]> reply;
         if (request.write()) {
             model.recordWrite(request);
@@ -114,16 +82,14 @@ final class Replay {
         } else {
             reply = client.readAsync(offset, request.sectorCount() * SECTOR_BYTES);
         }
-        return reply.thenApply(data -> new Completion(data, System.nanoTime() - startNanos));
+        return reply.whenComplete((_, _) -> recorder.recordRequest(request, startNanos));
     }
 
-    private void finishRequest(NbdClient client, SentRequest sent, ObjLongConsumer<BlockRequest> listener)
-            throws IOException {
-        Completion completion = client.awaitReply(sent.reply());
+    private void finishRequest(NbdClient client, SentRequest sent) throws IOException {
+        byte[] readData = client.awaitReply(sent.reply());
         BlockRequest request = sent.request();
-        if (!request.write() && !Arrays.equals(completion.readData(), model.generateContent(request))) {
+        if (!request.write() && !Arrays.equals(readData, model.generateContent(request))) {
             throw new IOException("export=%s returned wrong data for %s".formatted(exportName, request));
         }
-        listener.accept(request, completion.latencyNanos());
     }
 }

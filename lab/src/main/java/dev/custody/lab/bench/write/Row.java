@@ -17,6 +17,9 @@ enum Row {
     FORWARDED_RANDOM_READ,
     FORWARDED_SEQUENTIAL_READ,
     PARALLEL_SEQUENTIAL_WRITE,
+    SUSTAINED_SEQUENTIAL_WRITE,
+    SUSTAINED_RANDOM_WRITE,
+    FLEET,
     SKEWED_WRITE,
     UNALIGNED,
     TRACE,
@@ -26,6 +29,10 @@ enum Row {
 
     boolean isReadOnly() {
         return name().endsWith("_READ");
+    }
+
+    boolean isSustained() {
+        return name().startsWith("SUSTAINED_");
     }
 
     @Override

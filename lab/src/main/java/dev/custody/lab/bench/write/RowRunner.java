@@ -1,19 +1,16 @@
 package dev.custody.lab.bench.write;
 
-import static dev.custody.lab.bench.write.BenchGroups.Target.listFioUrls;
 import static dev.custody.lab.local.LocalCluster.NORTH;
+import static java.util.Objects.requireNonNull;
 
 import dev.custody.lab.bench.NodeUsage;
 import dev.custody.lab.bench.ParallelTasks;
-import dev.custody.lab.bench.write.BenchGroups.Target;
-import dev.custody.lab.bench.write.Fio.Pattern;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.LocalNode;
 import dev.custody.lab.local.Polling;
 import dev.custody.model.Names;
 import dev.custody.model.Shards;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,20 +20,12 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
 /** Runs rows under one condition, and verifies the data after each run that writes. */
 final class RowRunner {
     private static final int QUEUE_DEPTH = 32;
-    static final Pattern RANDOM_WRITE = new Pattern("randwrite", "4k", QUEUE_DEPTH);
-    static final Pattern RANDOM_READ = new Pattern("randread", "4k", QUEUE_DEPTH);
-    private static final Pattern DEPTH1_WRITE = new Pattern("randwrite", "4k", 1);
-    private static final Pattern DEPTH1_READ = new Pattern("randread", "4k", 1);
-    private static final Pattern SEQUENTIAL_WRITE = new Pattern("write", "1m", 16);
-    private static final Pattern SEQUENTIAL_READ = new Pattern("read", "1m", 16);
-    private static final Pattern SKEWED_WRITE =
-            new Pattern("randwrite", "4k", QUEUE_DEPTH, "--random_distribution=zipf:1.1");
-    private static final Pattern LIGHT_WRITE = new Pattern("randwrite", "4k", 1, "--rate_iops=100");
     private static final Duration TIME_BEFORE_FAULT = Duration.ofSeconds(2);
     private static final Duration FAULT_RUNTIME = Duration.ofSeconds(10);
 
@@ -45,9 +34,12 @@ final class RowRunner {
         Throughput runClient() throws IOException;
     }
 
+    private record Counters(long termSum, NodeUsage usage, long deviceBytes) {}
+
     private final LocalCluster cluster;
     private final BenchGroups groups;
-    private final Fio fio;
+    private final LoadGenerator load;
+    private final FleetRow fleet;
     private final WriteParameters parameters;
     private final List<BlockRequest> trace;
     private final Condition condition;
@@ -55,13 +47,15 @@ final class RowRunner {
     RowRunner(
             LocalCluster cluster,
             BenchGroups groups,
-            Fio fio,
+            LoadGenerator load,
+            FleetRow fleet,
             WriteParameters parameters,
             List<BlockRequest> trace,
             Condition condition) {
         this.cluster = cluster;
         this.groups = groups;
-        this.fio = fio;
+        this.load = load;
+        this.fleet = fleet;
         this.parameters = parameters;
         this.trace = trace;
         this.condition = condition;
@@ -72,20 +66,23 @@ final class RowRunner {
         List<Target> direct = groups.listPrimaryTargets();
         List<Target> forwarded = groups.listForwardedTargets();
         return switch (row) {
-            case DEPTH1_WRITE -> runFio(row, DEPTH1_WRITE, direct.subList(0, 1));
-            case RANDOM_WRITE -> runFio(row, RANDOM_WRITE, direct);
-            case SEQUENTIAL_WRITE -> runFio(row, SEQUENTIAL_WRITE, direct.subList(0, 1));
-            case DEPTH1_READ -> runFio(row, DEPTH1_READ, direct.subList(0, 1));
-            case RANDOM_READ -> runFio(row, RANDOM_READ, direct);
-            case SEQUENTIAL_READ -> runFio(row, SEQUENTIAL_READ, direct.subList(0, 1));
-            case FORWARDED_DEPTH1_WRITE -> runFio(row, DEPTH1_WRITE, forwarded.subList(0, 1));
-            case FORWARDED_RANDOM_WRITE -> runFio(row, RANDOM_WRITE, forwarded);
-            case FORWARDED_SEQUENTIAL_WRITE -> runFio(row, SEQUENTIAL_WRITE, forwarded.subList(0, 1));
-            case FORWARDED_DEPTH1_READ -> runFio(row, DEPTH1_READ, forwarded.subList(0, 1));
-            case FORWARDED_RANDOM_READ -> runFio(row, RANDOM_READ, forwarded);
-            case FORWARDED_SEQUENTIAL_READ -> runFio(row, SEQUENTIAL_READ, forwarded.subList(0, 1));
-            case PARALLEL_SEQUENTIAL_WRITE -> runFio(row, SEQUENTIAL_WRITE, direct);
-            case SKEWED_WRITE -> runFio(row, SKEWED_WRITE, direct);
+            case DEPTH1_WRITE -> runPattern(row, Pattern.DEPTH1_WRITE, direct.subList(0, 1));
+            case RANDOM_WRITE -> runPattern(row, Pattern.RANDOM_WRITE, direct);
+            case SEQUENTIAL_WRITE -> runPattern(row, Pattern.SEQUENTIAL_WRITE, direct.subList(0, 1));
+            case DEPTH1_READ -> runPattern(row, Pattern.DEPTH1_READ, direct.subList(0, 1));
+            case RANDOM_READ -> runPattern(row, Pattern.RANDOM_READ, direct);
+            case SEQUENTIAL_READ -> runPattern(row, Pattern.SEQUENTIAL_READ, direct.subList(0, 1));
+            case FORWARDED_DEPTH1_WRITE -> runPattern(row, Pattern.DEPTH1_WRITE, forwarded.subList(0, 1));
+            case FORWARDED_RANDOM_WRITE -> runPattern(row, Pattern.RANDOM_WRITE, forwarded);
+            case FORWARDED_SEQUENTIAL_WRITE -> runPattern(row, Pattern.SEQUENTIAL_WRITE, forwarded.subList(0, 1));
+            case FORWARDED_DEPTH1_READ -> runPattern(row, Pattern.DEPTH1_READ, forwarded.subList(0, 1));
+            case FORWARDED_RANDOM_READ -> runPattern(row, Pattern.RANDOM_READ, forwarded);
+            case FORWARDED_SEQUENTIAL_READ -> runPattern(row, Pattern.SEQUENTIAL_READ, forwarded.subList(0, 1));
+            case PARALLEL_SEQUENTIAL_WRITE -> runPattern(row, Pattern.SEQUENTIAL_WRITE, direct);
+            case SUSTAINED_SEQUENTIAL_WRITE -> runSustained(row, Pattern.SEQUENTIAL_WRITE);
+            case SUSTAINED_RANDOM_WRITE -> runSustained(row, Pattern.RANDOM_WRITE);
+            case FLEET -> runFleet();
+            case SKEWED_WRITE -> runPattern(row, Pattern.SKEWED_WRITE, direct);
             case UNALIGNED -> runReplays(row, createUnalignedReplays(direct, parameters.getRuntime()));
             case TRACE -> runReplays(row, List.of(createReplay(direct.getFirst(), trace.iterator())));
             case FAIRNESS -> runFairness(direct);
@@ -93,11 +90,27 @@ final class RowRunner {
         };
     }
 
-    private List<RunResult> runFio(Row row, Pattern pattern, List<Target> targets) throws IOException {
-        RunResult result = measureClient(row, "", createFioClient(pattern, targets));
+    private List<RunResult> runPattern(Row row, Pattern pattern, List<Target> targets) throws IOException {
+        RunResult result = measureClient(row, "", createClient(pattern, targets));
         if (pattern.isWrite()) {
-            fio.verifyDisks(listFioUrls(targets));
+            load.verifyDisks(targets);
         }
+        return List.of(result);
+    }
+
+    /** The untimed run fills the log, which would otherwise absorb the first writes. */
+    private List<RunResult> runSustained(Row row, Pattern pattern) throws IOException {
+        List<Target> targets = groups.listSustainedTargets();
+        createClient(pattern, targets).runClient();
+        return runPattern(row, pattern, targets);
+    }
+
+    /** The measurement omits the clients' handshakes. */
+    private List<RunResult> runFleet() throws IOException {
+        var start = new AtomicReference<Counters>();
+        Throughput throughput = fleet.runWorkload(parameters.getRuntime(), () -> start.set(readCounters()));
+        RunResult result = createResult(Row.FLEET, "", throughput, requireNonNull(start.get()));
+        fleet.load().verifyDisks(fleet.targets());
         return List.of(result);
     }
 
@@ -116,11 +129,12 @@ final class RowRunner {
                         .values(),
                 Comparator.comparingInt(List::size));
         List<Target> chosen = sameShard.size() > 1 ? sameShard : targets;
-        Client light = createFioClient(LIGHT_WRITE, chosen.subList(1, chosen.size()));
+        Client light = createClient(Pattern.LIGHT_WRITE, chosen.subList(1, chosen.size()));
         List<RunResult> results = new ArrayList<>(List.of(measureClient(Row.FAIRNESS, "light alone", light)));
-        results.addAll(runBesideHotGroup(light, "hot", createFioClient(RANDOM_WRITE, chosen.subList(0, 1))));
-        results.addAll(runBesideHotGroup(light, "sequential", createFioClient(SEQUENTIAL_WRITE, chosen.subList(0, 1))));
-        fio.verifyDisks(listFioUrls(chosen));
+        results.addAll(runBesideHotGroup(light, "hot", createClient(Pattern.RANDOM_WRITE, chosen.subList(0, 1))));
+        results.addAll(
+                runBesideHotGroup(light, "sequential", createClient(Pattern.SEQUENTIAL_WRITE, chosen.subList(0, 1))));
+        load.verifyDisks(chosen);
         return results;
     }
 
@@ -150,7 +164,7 @@ final class RowRunner {
         return results;
     }
 
-    /** The replays beside fio show that no acknowledged write is lost. */
+    /** The replays beside the load show that no acknowledged write is lost. */
     private RunResult runFault(Row row, LocalNode node) throws IOException {
         String variant = node.name() + (groups.isController(node) ? " (controller)" : "");
         List<Target> targets = groups.listTargetsAvoiding(node);
@@ -158,8 +172,8 @@ final class RowRunner {
         long initialTermSum = groups.sumTerms();
         Throughput throughput;
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            Future<Throughput> load =
-                    executor.submit(() -> fio.runJobs(RANDOM_WRITE, listFioUrls(targets), FAULT_RUNTIME));
+            Future<Throughput> mainLoad =
+                    executor.submit(() -> load.runPattern(Pattern.RANDOM_WRITE, targets, FAULT_RUNTIME));
             Future<Throughput> checkedLoad = executor.submit(() -> Replay.runReplays(replays, 1));
             Polling.sleepFor(TIME_BEFORE_FAULT);
             if (row == Row.KILL) {
@@ -167,32 +181,44 @@ final class RowRunner {
             } else {
                 cluster.pauseNode(node.name());
             }
-            throughput = ParallelTasks.awaitTask(load);
+            throughput = ParallelTasks.awaitTask(mainLoad);
             ParallelTasks.awaitTask(checkedLoad);
         }
-        fio.verifyDisks(listFioUrls(targets));
+        load.verifyDisks(targets);
         ParallelTasks.runForEach(replays, replays.size(), Replay::verifyDisk);
         return createSharedResult(row, variant, throughput, initialTermSum);
     }
 
     private RunResult measureClient(Row row, String variant, Client client) throws IOException {
-        long initialTermSum = groups.sumTerms();
-        NodeUsage initialUsage = NodeUsage.sumUsage(cluster.listNodes(NORTH));
-        Path directory = cluster.getLayout().getDataRootDirectory();
-        long initialDeviceBytes = BlockDevice.countWrittenBytes(directory);
-        Throughput throughput = client.runClient();
-        long deviceBytes = BlockDevice.countWrittenBytes(directory) - initialDeviceBytes;
-        NodeUsage usage = NodeUsage.sumUsage(cluster.listNodes(NORTH)).subtractUsage(initialUsage);
+        Counters start = readCounters();
+        return createResult(row, variant, client.runClient(), start);
+    }
+
+    private Counters readCounters() throws IOException {
+        return new Counters(groups.sumTerms(), readUsage(), countDeviceBytes());
+    }
+
+    private RunResult createResult(Row row, String variant, Throughput throughput, Counters start) throws IOException {
+        long deviceBytes = countDeviceBytes() - start.deviceBytes();
+        NodeUsage usage = readUsage().subtractUsage(start.usage());
         return RunResult.create(
-                condition, row, variant, throughput, usage, deviceBytes, groups.sumTerms() - initialTermSum);
+                condition, row, variant, throughput, usage, deviceBytes, groups.sumTerms() - start.termSum());
+    }
+
+    private NodeUsage readUsage() throws IOException {
+        return NodeUsage.sumUsage(cluster.listNodes(NORTH));
+    }
+
+    private long countDeviceBytes() throws IOException {
+        return BlockDevice.countWrittenBytes(cluster.getLayout().getDataRootDirectory());
     }
 
     private RunResult createSharedResult(Row row, String variant, Throughput throughput, long initialTermSum) {
         return RunResult.create(condition, row, variant, throughput, null, 0, groups.sumTerms() - initialTermSum);
     }
 
-    private Client createFioClient(Pattern pattern, List<Target> targets) {
-        return () -> fio.runJobs(pattern, listFioUrls(targets), parameters.getRuntime());
+    private Client createClient(Pattern pattern, List<Target> targets) {
+        return () -> load.runPattern(pattern, targets, parameters.getRuntime());
     }
 
     private List<Replay> createUnalignedReplays(List<Target> targets, Duration runtime) {

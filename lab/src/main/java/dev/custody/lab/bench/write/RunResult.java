@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param cpuSecondsPerThousand of all the active region's nodes, per 1,000 requests; null unless one client ran alone
  * @param amplification the bytes that the region wrote to disk during the run, per byte that the client wrote
  * @param deviceAmplification the same for all writes to the block device, those of the standby region included
+ * @param deviceReadBytes what the region read from the block device, past the page cache
  * @param failoverCount the terms that the groups started during the run
  */
 record RunResult(
@@ -21,6 +22,7 @@ record RunResult(
         @Nullable Double cpuSecondsPerThousand,
         @Nullable Double amplification,
         @Nullable Double deviceAmplification,
+        @Nullable Long deviceReadBytes,
         long failoverCount) {
     static RunResult create(
             Condition condition,
@@ -41,6 +43,7 @@ record RunResult(
                         : Throughput.computeRatio(usage.cpuSeconds() * 1000, (double) client.requestCount()),
                 usage == null ? null : computeAmplification(usage.deviceWriteBytes(), client),
                 usage == null ? null : computeAmplification(deviceBytes, client),
+                usage == null ? null : usage.deviceReadBytes(),
                 failoverCount);
     }
 

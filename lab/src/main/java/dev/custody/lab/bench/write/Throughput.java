@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What the clients of one run observed.
  *
  * @param maxMs the longest request, which is the longest stall
- * @param requestsBySecond the requests completed in each whole second; empty unless fio was the client
+ * @param requestsBySecond the requests completed in each whole second
  */
 record Throughput(
         long requestCount,

@@ -1,6 +1,5 @@
 package dev.custody.lab.bench.write;
 
-import static dev.custody.lab.bench.write.BenchGroups.Target.listFioUrls;
 import static dev.custody.lab.bench.write.WriteParameters.MIB;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
@@ -27,7 +26,8 @@ final class WriteBenchmark {
     private final Consumer<String> progressListener;
     private final BenchGroups groups;
     private final LinkControl link;
-    private final Fio fio;
+    private final LoadGenerator load;
+    private final FleetRow fleet;
     private final List<RunResult> results = new ArrayList<>();
 
     WriteBenchmark(
@@ -43,7 +43,14 @@ final class WriteBenchmark {
         this.progressListener = progressListener;
         groups = new BenchGroups(cluster, timeout, progressListener);
         link = cluster.connectLink();
-        fio = new Fio(Files.createDirectories(cluster.getLayout().getLogDirectory()), timeout);
+        load = parameters.tls()
+                ? new NbdLoad(timeout)
+                : new Fio(Files.createDirectories(cluster.getLayout().getLogDirectory()), timeout);
+        fleet = new FleetRow(
+                cluster,
+                new NbdLoad(timeout),
+                groups.listFleetTargets(parameters.countFleetDisks()),
+                (long) parameters.fleetRequestsPerNode() * parameters.nodeCount());
     }
 
     WriteReport runBenchmark(NetworkLimit networkLimit) throws IOException {
@@ -75,24 +82,42 @@ final class WriteBenchmark {
                 parameters.diskBytes(),
                 Math.max(parameters.diskBytes(), Math.ceilDiv(traceBytes, MIB) * MIB));
         groups.awaitSettled();
-        List<String> urls = listFioUrls(groups.listPrimaryTargets());
-        fio.fillDisks(urls, parameters.diskBytes());
+        List<Target> targets = groups.listPrimaryTargets();
+        load.fillDisks(targets, parameters.diskBytes());
         if (parameters.warmUpSeconds() > 0) {
-            warmUp(urls);
+            warmUp(targets);
+        }
+        if (parameters.rows().stream().anyMatch(Row::isSustained)) {
+            groups.createSustainedGroups(parameters.sustainedDiskBytes());
+            groups.awaitSettled();
+            load.fillDisks(groups.listSustainedTargets(), parameters.sustainedDiskBytes());
+        }
+        if (parameters.rows().contains(Row.FLEET)) {
+            prepareFleet();
         }
     }
 
-    private void warmUp(List<String> urls) throws IOException {
+    private void prepareFleet() throws IOException {
+        progressListener.accept("filling %d disks for the fleet row".formatted(parameters.countFleetDisks()));
+        groups.createFleetGroups(parameters.countFleetDisks(), parameters.fleetDiskBytes());
+        groups.awaitSettled();
+        fleet.load().fillDisks(fleet.targets(), parameters.fleetDiskBytes());
+        if (parameters.warmUpSeconds() > 0) {
+            fleet.runWorkload(Duration.ofSeconds(parameters.warmUpSeconds()), () -> {});
+        }
+    }
+
+    private void warmUp(List<Target> targets) throws IOException {
         progressListener.accept("warming up");
         long seconds = parameters.warmUpSeconds();
         cutLink();
-        fio.runJobs(RowRunner.RANDOM_WRITE, urls, Duration.ofSeconds(seconds));
-        fio.runJobs(RowRunner.RANDOM_READ, urls, Duration.ofSeconds(Math.ceilDiv(seconds, 4)));
+        load.runPattern(Pattern.RANDOM_WRITE, targets, Duration.ofSeconds(seconds));
+        load.runPattern(Pattern.RANDOM_READ, targets, Duration.ofSeconds(Math.ceilDiv(seconds, 4)));
         link.healLink();
         if (parameters.conditions().contains(Condition.MIRRORING)) {
             // The standby has not compiled the path of scattered deltas yet, nor allocated its log.
             groups.awaitMirrored();
-            fio.runJobs(RowRunner.RANDOM_WRITE, urls, Duration.ofSeconds(seconds));
+            load.runPattern(Pattern.RANDOM_WRITE, targets, Duration.ofSeconds(seconds));
         }
     }
 
@@ -122,7 +147,7 @@ final class WriteBenchmark {
 
     /** North diverges and loses the split, which leaves a backup there, and then takes custody back. */
     private void backUpAndFailBack() throws IOException {
-        fio.fillDisks(listFioUrls(groups.listPrimaryTargets()), DIVERGED_BYTES_PER_BACKUP);
+        load.fillDisks(groups.listPrimaryTargets(), DIVERGED_BYTES_PER_BACKUP);
         groups.awaitSplit();
         groups.runJob(JobAction.RESYNC, NORTH);
         groups.awaitMirrored();
@@ -140,7 +165,7 @@ final class WriteBenchmark {
         if (defersMirror) {
             cutLink();
         }
-        for (RunResult result : new RowRunner(cluster, groups, fio, parameters, trace, condition).runRow(row)) {
+        for (RunResult result : new RowRunner(cluster, groups, load, fleet, parameters, trace, condition).runRow(row)) {
             results.add(result);
             progressListener.accept(String.format(
                     Locale.ROOT,

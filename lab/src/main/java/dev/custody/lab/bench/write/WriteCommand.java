@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
 /** {@code custody bench write}. */
 @Command(
         name = "write",
-        description = "Measure disk throughput, latency and stalls with fio, and verify the data.",
+        description = "Measure disk throughput, latency and stalls, and verify the data.",
         showDefaultValues = true,
         sortOptions = false)
 public final class WriteCommand implements Callable<Integer> {
@@ -54,6 +54,40 @@ public final class WriteCommand implements Callable<Integer> {
             converter = Size.class,
             description = "Size of each disk. It is filled first.")
     private long diskBytes;
+
+    @Option(
+            names = "--sustained-disk-size",
+            paramLabel = "SIZE",
+            defaultValue = "448MiB",
+            converter = Size.class,
+            description =
+                    "Size of each of the sustained rows' four disks. Together they should be three times a shard's log.")
+    private long sustainedDiskBytes;
+
+    @Option(
+            names = "--fleet-disks",
+            paramLabel = "COUNT",
+            defaultValue = "470",
+            description = "Disks per node in the fleet row.")
+    private int fleetDisksPerNode;
+
+    @Option(
+            names = "--fleet-disk-size",
+            paramLabel = "SIZE",
+            defaultValue = "5MiB",
+            converter = Size.class,
+            description = "Size of each disk in the fleet row.")
+    private long fleetDiskBytes;
+
+    @Option(
+            names = "--fleet-rate",
+            paramLabel = "COUNT",
+            defaultValue = "5000",
+            description = "Requests per second and node in the fleet row.")
+    private int fleetRequestsPerNode;
+
+    @Option(names = "--tls", description = "Use TLS on every port, and a built-in client instead of fio.")
+    private boolean tls;
 
     @Option(names = "--runtime", paramLabel = "DURATION", defaultValue = "6s", description = "Length of each run.")
     private Duration runtime;
@@ -96,11 +130,13 @@ public final class WriteCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--trace FILE and the trace row of --rows need each other");
         }
         List<BlockRequest> trace = traceFile == null ? List.of() : BlockRequest.readTrace(traceFile);
-        Fio.checkInstalled();
+        if (!tls) {
+            Fio.checkInstalled();
+        }
         var networkLimit = new NetworkLimit("--network-rate", networkBitsPerSecond);
         WriteReport report = benchmarkCluster.runScenario(
                 installation,
-                new ClusterOptions(nodeCount, LinkSettings.DEFAULT, Map.of()),
+                new ClusterOptions(nodeCount, LinkSettings.DEFAULT, Map.of()).withTls(tls),
                 output,
                 cluster -> new WriteBenchmark(
                                 cluster, parameters, trace, benchmarkCluster.getTimeout(), output::printProgress)
@@ -120,6 +156,11 @@ public final class WriteCommand implements Callable<Integer> {
                 warmUp.toSeconds(),
                 repeatCount,
                 backupCount,
-                nodeCount);
+                nodeCount,
+                tls,
+                sustainedDiskBytes,
+                fleetDisksPerNode,
+                fleetDiskBytes,
+                fleetRequestsPerNode);
     }
 }

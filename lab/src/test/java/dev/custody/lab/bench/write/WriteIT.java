@@ -53,6 +53,36 @@ class WriteIT {
         assertThat(runs.requiredAt("/2/client/written_bytes").asLong()).isEqualTo(2048);
     }
 
+    @Test
+    void measuresAndVerifiesTheSustainedAndFleetRowsWithTls() throws IOException {
+        JsonNode runs = CommandOutput.runCustody(
+                        "bench",
+                        "write",
+                        "--tls",
+                        "--rows=sustained_random_write,fleet",
+                        "--disks=2",
+                        "--disk-size=4MiB",
+                        "--sustained-disk-size=4MiB",
+                        "--fleet-disks=4",
+                        "--fleet-disk-size=1MiB",
+                        "--fleet-rate=100",
+                        "--runtime=1s",
+                        "--warm-up=0s",
+                        "--repeat=1",
+                        "--json")
+                .assertSuccess()
+                .parseJson()
+                .required("runs");
+
+        assertThat(runs)
+                .extracting(run -> run.required("row").asText())
+                .containsExactly("sustained_random_write", "fleet");
+        assertThat(runs.requiredAt("/0/client/written_bytes").asLong())
+                .isEqualTo(4096 * runs.requiredAt("/0/client/request_count").asLong())
+                .isPositive();
+        assertThat(runs.requiredAt("/1/client/request_count").asLong()).isPositive();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         --disks=1          | --disks=1 must be between 2 and 256
