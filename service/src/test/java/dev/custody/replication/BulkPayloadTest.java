@@ -201,6 +201,38 @@ class BulkPayloadTest extends GroupFixture {
     }
 
     @Test
+    void fetchesAPayloadOnceIfItReachesTheFollowersAfterThePrimary() {
+        var recorder = new MessageRecorder(region.getFabric());
+        int expectedCount = history.getAcknowledgedCount() + 1;
+
+        region.submitSharedWrite(groupId, name -> Duration.ofMillis(name.equals("n1") ? 100 : 200));
+        region.getScheduler().runFor(Duration.ofMillis(300));
+
+        assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
+        assertThat(recorder.listMessages(BulkPayload.class)).hasSize(2);
+        assertThat(listInlineEntries(recorder)).isEmpty();
+        // A late copy must not stand in for the next payload.
+        commitBulkWrites(1, 1);
+        region.waitForConvergence();
+    }
+
+    @Test
+    void avoidsAnEntryNodeThatLostAPayloadUntilTheFallbackEnds() {
+        commitWriteThroughEntryNode(1000, List.of("n1"));
+        assertThat(region.getFabric().countSentPayloads("n1")).isEqualTo(2);
+
+        commitWriteThroughEntryNode(1001, List.of("n1", "n2"));
+        assertThat(region.getFabric().countSentPayloads("n1")).isEqualTo(3);
+        assertThat(region.getFabric().countSentPayloads("n2")).isZero();
+
+        region.getScheduler().runFor(FailureDetector.TICK_INTERVAL.multipliedBy(PayloadFetcher.FALLBACK_TICKS));
+        commitWriteThroughEntryNode(1002, List.of("n1", "n2"));
+        assertThat(region.getFabric().countSentPayloads("n1")).isEqualTo(3);
+        assertThat(region.getFabric().countSentPayloads("n2")).isEqualTo(1);
+        region.waitForConvergence();
+    }
+
+    @Test
     void logsAnEntryOnlyAfterAFollowerHasFetchedTheMissingPayload() {
         int initialCount = history.getAcknowledgedCount();
         long initialIndex = getPrimaryLog().getLastIndex();
@@ -212,6 +244,8 @@ class BulkPayloadTest extends GroupFixture {
         region.getFabric().setDropFilter(_ -> false);
         runForSeconds(1);
         assertThat(history.getAcknowledgedCount()).isEqualTo(initialCount + 1);
+        // A report names these nodes to the peer, so a missed payload must not remove one.
+        assertThat(listEntryNodes()).containsExactlyInAnyOrder("n1", "n2", "n3");
         region.waitForConvergence();
     }
 
@@ -304,6 +338,28 @@ class BulkPayloadTest extends GroupFixture {
     }
 
     @Test
+    void waitsForAQueuedPayloadWhileItsSourceDeliversOthers() {
+        commitBulkWrites(40, 1);
+        // Each payload takes 1 s, so those of the grown window wait for longer than PayloadFetcher.TIMEOUT_TICKS.
+        region.getFabric().setInboundQueue("n2", new NetworkFabric.InboundQueue(4_000, false));
+        var recorder = new MessageRecorder(region.getFabric());
+
+        commitBulkWrites(40, 90);
+
+        assertThat(recorder.listMessages(BulkPayload.class)).hasSize(80);
+        assertThat(listInlineEntries(recorder)).isEmpty();
+    }
+
+    @Test
+    void sendsInlineAfterTwoTimeoutsOfALiveSource() {
+        region.getFabric().setDropFilter(PayloadRequest.class::isInstance);
+
+        commitBulkWrites(1, 40);
+
+        assertThat(listInSyncNames()).hasSize(3);
+    }
+
+    @Test
     void refusesBulkBlocksWithAWrongChecksumInEveryMessage() {
         var blocks = BlockBatch.create(List.of(new Extent(0, 1, false)), new int[] {1}, new byte[Blocks.BLOCK_BYTES]);
         var append = new AppendEntries(
@@ -316,6 +372,17 @@ class BulkPayloadTest extends GroupFixture {
                 .map(codec::encodeMessage)
                 .allSatisfy(body ->
                         assertThatThrownBy(() -> codec.decodeMessage(body)).hasMessageContaining("checksum"));
+    }
+
+    /** The payload's entry node is n2, and only {@code holderNames} have its blocks. */
+    private void commitWriteThroughEntryNode(long value, List<String> holderNames) {
+        var sharing = new PayloadSharing(new UUID(0, value), "n2", listEntryNodes());
+        holderNames.forEach(name ->
+                region.getNode(name).cachePayload(sharing.payloadId(), CheckedStateMachine.createBlocks(value)));
+        int expectedCount = history.getAcknowledgedCount() + 1;
+        region.getNode("n1").findStateMachine(groupId).writeBulkValue(value, sharing);
+        runForSeconds(1);
+        assertThat(history.getAcknowledgedCount()).isEqualTo(expectedCount);
     }
 
     private List<String> listEntryNodes() {

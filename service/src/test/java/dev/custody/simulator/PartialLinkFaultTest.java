@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.PeerReport;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -16,6 +17,7 @@ import dev.custody.replication.ReplicationMessage;
 import dev.custody.simulation.NetworkFabric;
 import dev.custody.transport.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -124,17 +126,25 @@ final class PartialLinkFaultTest {
         assertThat(write).isNotDone();
     }
 
-    /** A wrong MTU cuts the primary off inside its region, but not on the link. */
-    @Test
-    void holdsWritesAfterTheStandbySlowlyReplacesItsPrimaryUnderLoad() {
+    /** A report must name backlogged followers too. A wrong MTU cuts the primary off inside its region, but not on the link. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void holdsWritesAfterTheStandbySlowlyReplacesItsPrimaryUnderLoad(boolean areFollowersBacklogged) {
         pair.enableAutomaticTakeover(Duration.ofHours(1));
         String faultyNode = pair.findPrimary(pair.south).getName();
-        List<String> followerNodes = pair.listFollowers(pair.south).stream()
-                .map(SimulatedNode::getName)
-                .toList();
+        List<SimulatedNode> followers = pair.listFollowers(pair.south);
+        List<String> followerNodes = followers.stream().map(SimulatedNode::getName).toList();
         NetworkFabric network = pair.south.region().getNetwork();
         pair.writeBytes(pair.north, BLOCK_BYTES);
         pair.awaitMirrored();
+        if (areFollowersBacklogged) {
+            // The followers withhold their answers for this write's chunk while the last reports are sent.
+            followers.forEach(node -> node.getProcess().store().setBacklogged(true));
+            pair.writeBytes(pair.north, BLOCK_BYTES);
+            assertThat(recordReports(faultyNode, Duration.ofSeconds(10)))
+                    .isNotEmpty()
+                    .allSatisfy(report -> assertThat(report.replicaNodes()).containsAll(followerNodes));
+        }
         pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
         pair.writeBytes(pair.north, BLOCK_BYTES);
 
@@ -147,6 +157,7 @@ final class PartialLinkFaultTest {
         pair.scheduler.runFor(Duration.ofSeconds(30));
 
         assertThat(write).isNotDone();
+        followers.forEach(node -> node.getProcess().store().setBacklogged(false));
         pair.link.setDropFilter(_ -> false);
         pair.awaitWrite(write);
     }
@@ -424,6 +435,20 @@ final class PartialLinkFaultTest {
     static boolean carriesAppendAck(Message message) {
         return message instanceof ReplicationMessage.ReplicationBatch batch
                 && batch.messages().stream().anyMatch(ReplicationMessage.AppendAck.class::isInstance);
+    }
+
+    /** Runs for {@code duration}, and returns the reports with which {@code primaryName} answered queries. */
+    private List<PeerReport> recordReports(String primaryName, Duration duration) {
+        List<PeerReport> reports = new ArrayList<>();
+        pair.link.setDropFilter(message -> {
+            if (message instanceof MirrorMessage.CustodyAnswer answer
+                    && answer.report().replicaNodes().contains(primaryName)) {
+                reports.add(answer.report());
+            }
+            return false;
+        });
+        pair.scheduler.runFor(duration);
+        return reports;
     }
 
     private void injectFault(NodeFault fault) {

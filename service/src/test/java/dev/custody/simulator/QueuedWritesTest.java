@@ -67,7 +67,9 @@ final class QueuedWritesTest {
                     .call(Names.deriveGroupId(GROUP_NAME), write, Duration.ofMinutes(1)));
             pair.scheduler.runFor(Duration.ofMillis(sequence <= burstCount ? 1 : 100));
         }
-        assertThat(sentSequences).hasSizeLessThan(writeCount);
+        assertThat(sentSequences).hasSizeLessThan(writeCount).doesNotHaveDuplicates();
+        int earlySendCount = sentSequences.size();
+        long earlyTerm = getTerm(pair);
 
         recordWrites(pair, sentSequences, false);
         // The total time depends on the simulated disk and on pacing, so only the time without a write at the primary
@@ -89,6 +91,13 @@ final class QueuedWritesTest {
                 .as("time with unsent writes and at most one in flight")
                 .isLessThan(200);
         assertThat(idleMillis).isLessThan(200);
+        // The followers have suspected the primary, and replace it. Only that change may resend data, and only once.
+        assertThat(sentSequences.subList(earlySendCount, sentSequences.size()))
+                .doesNotHaveDuplicates()
+                .isSorted();
+        if (getTerm(pair) == earlyTerm) {
+            assertThat(sentSequences).hasSize(writeCount);
+        }
         assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().error() == null);
         var read = new GroupRequest.Read(disk.attachment(), 0, expectedData.length);
         assertThat(pair.north.awaitReply(GROUP_NAME, read).data()).isEqualTo(expectedData);
@@ -108,6 +117,10 @@ final class QueuedWritesTest {
         pair.scheduler.runFor(Duration.ofSeconds(30));
 
         assertThat(sentSequences).hasSize(writeCount);
+    }
+
+    private static long getTerm(PairFixture pair) {
+        return pair.north.region().getCatalog().getPlacement(Names.deriveGroupId(GROUP_NAME)).term();
     }
 
     private static void recordWrites(PairFixture pair, List<Integer> sentSequences, boolean dropsReplication) {

@@ -16,10 +16,10 @@ import dev.custody.model.Placement;
 import dev.custody.replication.GroupRecovery;
 import dev.custody.replication.ReplicaManager;
 import dev.custody.runtime.flow.IntakeCredit;
+import dev.custody.simulation.BackloggedStore;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
-import dev.custody.storage.ShardStore;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.DiskShardStore;
 import java.time.Duration;
@@ -35,7 +35,7 @@ final class SimulatedNode {
     record NodeProcess(
             NodeId id,
             SimulatedEventLoop loop,
-            ShardStore store,
+            BackloggedStore store,
             GroupClient client,
             Gateway gateway,
             JobController jobs,
@@ -90,7 +90,7 @@ final class SimulatedNode {
                 transferOptions.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
         var transfers = new TransferScheduler(
                 loop, context.linkNetwork(), flows, new IntakeCredit(), options, EncoderResources.SMALL);
-        ShardStore store = DiskShardStore.open(loop, volume, storageOptions);
+        var store = new BackloggedStore(DiskShardStore.open(loop, volume, storageOptions));
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
         loop.execute(shard::start);
         replicaManager = shard.getReplicaManager();

@@ -27,6 +27,7 @@ final class IntakeCreditTest {
     private final Map<Flow, Long> receivedBytes = new HashMap<>();
     private long busyUntilMicros;
     private long otherTrafficMicros;
+    private long syncMicros;
     private long maxQueueMicros;
 
     @Test
@@ -38,6 +39,16 @@ final class IntakeCreditTest {
 
         assertThat(receivedBytes.get(RESYNC)).isCloseTo(10 * BYTES_PER_SECOND, withinPercentage(2));
         assertThat(maxQueueMicros).isLessThan(80_000);
+    }
+
+    @Test
+    void keepsThePathFullBehindSlowSyncs() {
+        syncMicros = 900_000;
+        startFlow("n1", RESYNC);
+
+        scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(receivedBytes.get(RESYNC)).isCloseTo(10 * BYTES_PER_SECOND, withinPercentage(2));
     }
 
     @Test
@@ -117,7 +128,11 @@ final class IntakeCreditTest {
             scheduler.scheduleAt(busyUntilMicros + otherTrafficMicros, () -> {
                 receivedBytes.merge(flow, (long) PAYLOAD_BYTES, Long::sum);
                 credit[0].recordArrival();
-                credit[0].releaseCredit();
+                if (syncMicros == 0) {
+                    credit[0].releaseCredit();
+                } else {
+                    scheduler.scheduleAt(scheduler.getTimeMicros() + syncMicros, credit[0]::releaseCredit);
+                }
                 fetchPayloads(sourceName, flow);
             });
         });

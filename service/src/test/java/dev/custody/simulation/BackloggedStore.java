@@ -1,0 +1,119 @@
+package dev.custody.simulation;
+
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupStore;
+import dev.custody.storage.ShardStore;
+import dev.custody.storage.SpaceLedger;
+import dev.custody.storage.StateBudget;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+
+/** Delegates to a store, and reports the maximum backlog after {@code setBacklogged(true)}. */
+public class BackloggedStore implements ShardStore {
+    private final ShardStore delegate;
+    private boolean isBacklogForced;
+
+    public BackloggedStore(ShardStore delegate) {
+        this.delegate = delegate;
+    }
+
+    public void setBacklogged(boolean isBacklogged) {
+        isBacklogForced = isBacklogged;
+    }
+
+    @Override
+    public void sync(Runnable callback) {
+        delegate.sync(callback);
+    }
+
+    @Override
+    public void sync(UUID groupId, Runnable callback) {
+        delegate.sync(groupId, callback);
+    }
+
+    @Override
+    public void probeDisk(Runnable callback) {
+        delegate.probeDisk(callback);
+    }
+
+    @Override
+    public List<UUID> listGroups() {
+        return delegate.listGroups();
+    }
+
+    @Override
+    public GroupStore openGroup(UUID groupId) {
+        return delegate.openGroup(groupId);
+    }
+
+    @Override
+    public long measureSyncMillis() {
+        return delegate.measureSyncMillis();
+    }
+
+    @Override
+    public void requestSyncSample() {
+        delegate.requestSyncSample();
+    }
+
+    @Override
+    public void pauseBackgroundWork() {
+        delegate.pauseBackgroundWork();
+    }
+
+    @Override
+    public boolean isBackgroundPaused() {
+        return delegate.isBackgroundPaused();
+    }
+
+    @Override
+    public double measureBacklog() {
+        return isBacklogForced ? 1 : delegate.measureBacklog();
+    }
+
+    @Override
+    public long getReservedBytes() {
+        return delegate.getReservedBytes();
+    }
+
+    @Override
+    public long getAvailableBytes() {
+        return delegate.getAvailableBytes();
+    }
+
+    @Override
+    public long getExtendedBytes() {
+        return delegate.getExtendedBytes();
+    }
+
+    @Override
+    public StateBudget getStateBudget() {
+        return delegate.getStateBudget();
+    }
+
+    @Override
+    public SpaceLedger getSpaceLedger() {
+        return delegate.getSpaceLedger();
+    }
+
+    @Override
+    public void recordBulkTransfer() {
+        delegate.recordBulkTransfer();
+    }
+
+    @Override
+    public boolean hasBulkTransfer() {
+        return delegate.hasBulkTransfer();
+    }
+
+    @Override
+    public void deleteGroup(UUID groupId) {
+        delegate.deleteGroup(groupId);
+    }
+
+    @Override
+    public void setDamageListener(BiConsumer<UUID, CorruptDataException> listener) {
+        delegate.setDamageListener(listener);
+    }
+}
