@@ -83,22 +83,30 @@ The reader wrote none of them. A verdict rests on reading unless it names a run.
 
 ## Second review: e065d9b4 to c9fd3622
 
-A model that wrote none of these changes read them. No verdict rests on a run, and nothing was restored. No seed, seed count or Spin model changed.
+A model that wrote none of these changes read them. Another restored the weakened tests, and ran each against a planted bug where the table says so.
+No seed, seed count or Spin model changed. No restored test found a bug in the product.
 
-### Weaker, or not confirmed
+### Weaker, and restored
 
-| Test | Change | Proposed repair |
+| Test | Change | Repair and result |
 |---|---|---|
-| `PartialLinkFaultTest.holdsWritesAfterTheStandbySlowlyReplacesItsPrimaryUnderLoad` | It lost its load, a transform that set the backlog flag of each batch, together with that flag | Give the standby's stores a backlog |
-| `BulkPayloadTest`, shared payloads (86f56b88) | The case in which followers get the payload after the primary is gone. So is the assertion that a follower which missed it stops being an entry node | Assert the new protocol's behaviour in both cases |
-| `FollowerShareTest`, `CatchUpWindowTest` | Deleted. By its names, `IntakeCreditTest` has no case for a restart after an idle period, or for a delay that a sync causes | Add both, if the new credit has these properties |
-| `ChunkEncoderTest` (aaab34c9) | The assertion that no base is read while the link has room is gone. `EncodedTransferTest` covers throughput instead | None, if the additional reads are intended |
-| The history checker's `CellCodec` (f9669a2a) | On the third disk, a block of the same write that is misplaced by a multiple of 61 blocks passes. The other two disks detect every misplacement | None: references need equal blocks |
-| `ChunkCodecTest.refusesBlockThatFailsItsChecksum` (aaab34c9) | The same assertion, through the new encoder. Which checksum refuses the block was not determined | Run it with the block check removed |
-| `AccessControlTest` | The route of a server's logs is a new exemption from the audit | Audit it if logs count as sensitive |
-| `BackupCatalog` | It ignores the retention of scheduled points, which are new. For other causes, it also passes null as the second argument of `withRetention` | Confirm that only scheduled points set that field |
-| `SpillablePayloadTest` (147abd3b) | Four writes instead of five before the volume fills | Confirm that it fails without 1f2f31fc |
-| Planted bugs `lost-payload-never-times-out`, `queued-payload-counts-as-lost` | The ports are coarser: one removes the fetcher's whole periodic step, and the other also replaces its timeout | Remove only the timeout, and only the progress condition |
+| `PartialLinkFaultTest.holdsWritesAfterTheStandbySlowlyReplacesItsPrimaryUnderLoad` | It lost its load, a transform that set the backlog flag of each batch, together with that flag | A second case gives the followers' stores a real backlog. That starts after the first delta, which a backlogged follower now delays by design. A report that omits such followers **still passed**, so the case also checks the reports, and now catches that |
+| `BulkPayloadTest`, shared payloads (86f56b88) | Two checks were gone: followers that get the payload later than the primary, and the consequence of a lost one | A late payload is fetched once by each follower. A follower that missed one stays an entry node, and an entry node that lost one is avoided for exactly the fallback period |
+| Planted bugs `lost-payload-never-times-out`, `queued-payload-counts-as-lost` | The ports were coarser: one removed the fetcher's whole periodic step, and the other also replaced its timeout | They now remove only the timeout, and only the progress condition. **`BulkPayloadTest` missed both,** although a comment claimed a queue longer than the timeout. Two new cases catch them |
+| `CatchUpWindowTest` | Deleted with its case for a delay that a sync causes | `IntakeCreditTest.keepsThePathFullBehindSlowSyncs` covers the credit. No test covers the follower's early acknowledgement during a catch-up |
+| `QueuedWritesTest.sendsWaitingWritesTogetherAndAppliesThemInOrder` (826a6dc8) | It read index -1 when the last write sent was write 1. That state now counts towards the limit of 200 ms, which is no weaker | **Write 1 is resent, rightly.** The test drops replication for 4.2 s, so a follower takes over when that ends. The old primary refuses its 32 writes, and each is sent once to the new one, write 1 a millisecond before write 2. The test now allows a resend only after a change of term, once and in order |
+
+### Confirmed, or left as it is
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ChunkCodecTest.refusesBlockThatFailsItsChecksum` (aaab34c9) | The same assertion, through the new encoder | Run: it fails without the block check |
+| `SpillablePayloadTest` (147abd3b) | Four writes instead of five before the volume fills | Run: it fails without 1f2f31fc |
+| `BackupCatalog` | It ignores the retention of scheduled points, and the time of supersession of every backup | Read: only `RecoveryPoints` sets that time |
+| `FollowerShareTest` | Deleted with its case for a small window after an idle period | Not restored: `IntakeCredit` keeps its window while idle. A path that has slowed meanwhile gets one window of the old size, up to 64 MiB. The effect was not measured |
+| `ChunkEncoderTest` (aaab34c9) | The assertion that no base is read while the link has room is gone. `EncodedTransferTest` covers throughput instead | The commit intends those reads |
+| The history checker's `CellCodec` (f9669a2a) | On the third disk, a block of the same write that is misplaced by a multiple of 61 blocks passes. The other two disks detect every misplacement | References need equal blocks |
+| `AccessControlTest` | The route of a server's logs is a new exemption from the audit | Open: audit it if logs count as sensitive |
 
 ### As strict, or stricter
 
@@ -116,9 +124,3 @@ A model that wrote none of these changes read them. No verdict rests on a run, a
 | `EqualChecksumsTest`, `StoreFixture`, `CheckedStateMachine`, `StormModel`, the other fixtures | Interfaces changed, and limits did not |
 | The history checker | It gains faults, clients and promises |
 | The other ported planted bugs | They read as equivalent. All patches applied at efed8549, and none was run |
-
-### Not reviewed
-
-`QueuedWritesTest.sendsWaitingWritesTogetherAndAppliesThemInOrder` (826a6dc8) read index -1 when the last write sent was write 1. That state now counts
-towards the test's limit of 200 ms. The limits, the workload and the seed are unchanged. The failure began between d00019a5 and c43d3b1b. Why write 1
-is now sent last was not determined: if it is a resend, the product may be at fault. The change needs a second reader.

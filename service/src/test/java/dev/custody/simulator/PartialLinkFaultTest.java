@@ -133,7 +133,8 @@ final class PartialLinkFaultTest {
         pair.enableAutomaticTakeover(Duration.ofHours(1));
         String faultyNode = pair.findPrimary(pair.south).getName();
         List<SimulatedNode> followers = pair.listFollowers(pair.south);
-        List<String> followerNodes = followers.stream().map(SimulatedNode::getName).toList();
+        List<String> followerNodes =
+                followers.stream().map(SimulatedNode::getName).toList();
         NetworkFabric network = pair.south.region().getNetwork();
         pair.writeBytes(pair.north, BLOCK_BYTES);
         pair.awaitMirrored();

@@ -120,7 +120,11 @@ final class QueuedWritesTest {
     }
 
     private static long getTerm(PairFixture pair) {
-        return pair.north.region().getCatalog().getPlacement(Names.deriveGroupId(GROUP_NAME)).term();
+        return pair.north
+                .region()
+                .getCatalog()
+                .getPlacement(Names.deriveGroupId(GROUP_NAME))
+                .term();
     }
 
     private static void recordWrites(PairFixture pair, List<Integer> sentSequences, boolean dropsReplication) {
