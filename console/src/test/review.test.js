@@ -65,19 +65,22 @@ testPage('lists the side that each group keeps, and can keep the written side', 
 });
 
 testPage(
-  'keeps the choices across a sign-out, and across a reload between the steps of Apply',
+  'keeps the choices across a sign-out, and across a reload when only one region has the plan',
   'split',
   async (page) => {
-    await reviewChoices(page, { 'reload-1': 'north', 'reload-2': 'south' });
+    await reviewChoices(page, { 'reload-1': 'north', 'reload-2': 'north' });
     await waitForText(page, 'Both regions would accept the plan');
-    /** @param {import('playwright-core').Request} request */
-    const isStandDown = (request) => request.postDataJSON()?.action === 'resync';
-    await page.route('**/v1/jobs', (route) => (isStandDown(route.request()) ? route.abort() : route.continue()));
-    await Promise.all([page.waitForRequest(isStandDown), applyReviewedPlan(page)]);
+    const southUrls = cluster.listNodes('south').map((node) => `${node.api_url}/v1/jobs`);
+    await page.route(
+      (url) => southUrls.includes(url.href),
+      (route) => route.abort(),
+    );
+    await Promise.all([page.waitForResponse('**/v1/jobs'), applyReviewedPlan(page)]);
     await page.reload();
     await page.unrouteAll();
     await openSection(page, 'Split-brain');
     await findRow(page, 'reload-1').filter({ hasText: 'Active, epoch 3' }).waitFor();
+    await findRow(page, 'reload-2').filter({ hasText: 'Active, epoch 3' }).waitFor();
     assert.equal(await findButton(page, 'Keep north for reload-1').getAttribute('aria-pressed'), 'true');
     await waitForText(page, 'The last Apply has not finished for 2 split groups.');
 
@@ -89,31 +92,42 @@ testPage(
     await findButton(page, 'Sign out').click();
     await signIn(page, cluster.operatorToken);
     await findButton(page, 'Review 2 groups').click();
-    await waitForText(page.getByRole('region', { name: 'Keep north for 1 group' }), /Takeovers\s*0/);
+    await waitForText(page.getByRole('region', { name: 'Keep north for 2 groups' }), /Takeovers\s*0/);
     await applyReviewedPlan(page);
     await waitForText(page, '2 of 2 groups.');
     const activeRegions = await cluster.readActiveRegions();
-    assert.deepEqual([activeRegions['reload-1'], activeRegions['reload-2']], ['north', 'south']);
+    assert.deepEqual([activeRegions['reload-1'], activeRegions['reload-2']], ['north', 'north']);
   },
 );
 
-testPage('submits no stand-down after a takeover of the plan was cancelled', 'split', async (page) => {
+testPage('finishes a plan with a takeover after its tab has closed', 'split', async (page) => {
   await reviewChoices(page, { late: 'north' });
   await waitForText(page, 'Both regions would accept the plan');
-  // During the cut, the takeover waits for the peer's answer.
-  await cluster.runLocalCommand('link', 'cut');
-  /** @type {string[]} */
-  const submittedActions = [];
-  await page.route('**/v1/jobs', async (route) => {
-    const { action, request_id: requestId } = route.request().postDataJSON();
-    submittedActions.push(action);
-    const response = await route.fetch();
-    await cluster.callApi((await response.json()).region, `/jobs/${requestId}/cancel`, {});
-    await route.fulfill({ response });
-  });
+  const submissions = ['north', 'south'].map((region) =>
+    page.waitForResponse((response) =>
+      cluster
+        .listNodes(region)
+        .some((node) => response.url() === `${node.api_url}/v1/jobs` && response.request().method() === 'POST'),
+    ),
+  );
 
-  await applyReviewedPlan(page);
+  await Promise.all([...submissions, applyReviewedPlan(page)]);
+  await page.goto('about:blank');
 
-  await waitForText(page, 'Incomplete');
-  assert.deepEqual(submittedActions, ['takeover']);
+  await cluster.runCommand('group', 'wait', 'late', '--for', 'protected');
+  assert.equal((await cluster.readActiveRegions()).late, 'north');
+});
+
+testPage('restores in place a backup that only the standby stores', 'backups', async (page) => {
+  const backupId = (await cluster.listBackupCopies()).find((backup) => backup.group === 'late')?.id ?? '';
+  await cluster.deleteSecondCopy(backupId, 'north');
+  await page.getByRole('link', { name: backupId }).first().click();
+  await findButton(page, 'Copy to north…').waitFor();
+
+  await findButton(page, 'Restore in place…').click();
+  await page.getByLabel('Type late to confirm').fill('late');
+  await waitForText(page, 'north would accept this');
+  await findButton(page, 'Restore in place').click();
+
+  await waitForText(page, /^Done:$/);
 });

@@ -21,6 +21,7 @@ import { ResultTable } from './job-tables.js';
  * @property {Schema<'JobAction'>} action
  * @property {string} [backupId]
  * @property {boolean} [requiresPeerCopy] makes the region refuse a deletion unless the other one keeps its copy
+ * @property {boolean} [isBackupInPeer] makes a restore in place copy the backup from the other region first
  * @property {boolean} [isLock] asks for the length of a hold that no request can end
  * @property {string} [confirmationText] must be typed before a disruptive change
  */
@@ -77,7 +78,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         purge: false,
         all_copies: 'backups' in proposal && proposal.action !== 'copy_backup',
         restore_request_id: null,
-        backup_in_peer: false,
+        backup_in_peer: proposal.isBackupInPeer ?? false,
         allow_unreachable_peer: false,
         expire_after_seconds: null,
         local_only: false,

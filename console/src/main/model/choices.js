@@ -53,9 +53,9 @@ export function useChoices() {
     clearChoices: (groups) => saveChoices([], groups),
 
     /**
-     * Records the plan before its first job is submitted, because a reload can interrupt `submitJobs` at any step.
+     * Records the plan before it is submitted, because a reload can leave it in one region only.
      * @param {Decision[]} decisions @param {Map<string, number | null>} takeoverEpochs by group name
-     * @param {() => Promise<void>} submitJobs
+     * @param {() => Promise<unknown>} submitJobs
      */
     async applyChoices(decisions, takeoverEpochs, submitJobs) {
       saveChoices(

@@ -4,16 +4,16 @@
  * Returns the changes that apply to one stored copy of a backup.
  * @param {Schema<'BackupView'>} backup
  * @param {{region: string, copy: Schema<'BackupView'> | null} | undefined} peer `copy` is null unless it is known to exist
- * @param {boolean} isActive whether the group is active in the region that stores this copy
+ * @param {string | null} restoreRegion where this copy can replace the group's disks
  * @returns {JobProposal[]}
  */
 export function listBackupProposals(
   { id, group, held, held_until_millis: heldUntilMillis, stored_in: region },
   peer,
-  isActive,
+  restoreRegion,
 ) {
   const hasIntactPeerCopy = peer?.copy?.lost_ranges.length === 0;
-  /** @type {(Omit<JobProposal, 'region' | 'groupNames'> | false)[]} */
+  /** @type {((Omit<JobProposal, 'region' | 'groupNames'> & {region?: string}) | false)[]} */
   const proposals = [
     {
       action: 'restore_as_group',
@@ -21,11 +21,14 @@ export function listBackupProposals(
       title: 'Restore the backup as a new group',
       description: `The new group is writable at once in ${region}, and its servers do not start. ${group} does not change.`,
     },
-    isActive && {
+    restoreRegion !== null && {
       action: 'restore_in_place',
       submitLabel: 'Restore in place',
-      title: `Replace the disks of ${group} in ${region}`,
+      title: `Replace the disks of ${group} in ${restoreRegion}`,
+      region: restoreRegion,
+      isBackupInPeer: restoreRegion !== region,
       description:
+        (restoreRegion === region ? '' : `The backup is first copied to ${restoreRegion}. `) +
         'The servers stop, the current disks are kept as a new backup, this backup replaces them, and the servers start again.',
       confirmationText: group,
     },
@@ -67,7 +70,7 @@ export function listBackupProposals(
       confirmationText: group,
     },
   ];
-  return proposals.flatMap((proposal) => (proposal ? { ...proposal, region, groupNames: [group], backupId: id } : []));
+  return proposals.flatMap((proposal) => (proposal ? { region, ...proposal, groupNames: [group], backupId: id } : []));
 }
 
 /** @param {string} group @param {string} region @returns {JobProposal} */

@@ -39,7 +39,10 @@ export function BackupPage({ session, fleet, route: { id } }) {
       );
     }
     const peer = knownCopies.find(({ region }) => region !== backup.stored_in);
-    const isActive = group?.sides.get(backup.stored_in)?.state === 'active';
+    const restoreRegion =
+      [backup.stored_in, ...(peer?.copy === null ? [peer.region] : [])].find(
+        (region) => group?.sides.get(region)?.state === 'active',
+      ) ?? null;
     return h(
       Card,
       {
@@ -51,13 +54,13 @@ export function BackupPage({ session, fleet, route: { id } }) {
         h(
           'div',
           { class: 'toolbar' },
-          listBackupProposals(backup, peer, isActive)
+          listBackupProposals(backup, peer, restoreRegion)
             .filter(({ action }) => action !== 'copy_backup' || copyJobs.length === 0)
             .filter(({ action }) => !isFork || action.startsWith('restore'))
             .map((proposal) => h('button', { onClick: () => proposeJob(proposal) }, `${proposal.submitLabel}…`)),
         ),
       session.isOperator &&
-        !isActive &&
+        restoreRegion === null &&
         h('p', { class: 'muted' }, 'A restore in place uses a copy in the region where the group is active.'),
       backup.held_until_millis !== null &&
         h(Notice, {

@@ -58,7 +58,7 @@ function PointTimeline({ session, region, status, changes }) {
       selected && h(ItemLink, { section: 'backups', id: selected.id }),
       selected &&
         session.isOperator &&
-        listBackupProposals(selected, undefined, status.state === 'active')
+        listBackupProposals(selected, undefined, status.state === 'active' ? region : null)
           .filter(({ action }) => action.startsWith('restore'))
           .map((proposal) => ({
             ...proposal,

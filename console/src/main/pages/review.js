@@ -1,7 +1,7 @@
 import { Fragment, h } from 'preact';
 import { useMemo, useState } from 'preact/hooks';
 import { useOperation, useQuery } from '../api/hooks.js';
-import { applyPlan, checkPlan, readFleet } from '../api/plan-jobs.js';
+import { checkPlan, readFleet, submitPlan } from '../api/plan-jobs.js';
 import { announceChange } from '../api/session.js';
 import { ErrorNotice, Notice, ParentLink } from '../components/basics.js';
 import { ResultTable } from '../components/job-tables.js';
@@ -105,7 +105,9 @@ function CheckedPlan({ session, fleet, choices, check, repeatCheck }) {
 
   async function applyAndShowJob() {
     const plan = decisions.map(({ row }) => row);
-    await choices.applyChoices(decisions, check.takeoverEpochs, () => applyPlan(session, requestId, plan));
+    await choices.applyChoices(decisions, check.takeoverEpochs, () =>
+      Promise.all(submitPlan(session, requestId, plan, false)),
+    );
     announceChange(session);
     location.hash = formatLink('jobs', { id: requestId });
   }
@@ -194,8 +196,7 @@ function ApplyForm({ requestId, groupCount, checkNotice, isRunning, error, check
     'div',
     { class: 'card' },
     !isRunning && !error && checkNotice,
-    isRunning &&
-      h(Notice, { tone: 'busy', title: 'Submitting the plan.' }, 'Keep this tab open until the job appears.'),
+    isRunning && h(Notice, { tone: 'busy', title: 'Submitting the plan.' }),
     h(ErrorNotice, { title: 'The plan may have been applied in part. Applying it again is safe.', error }),
     h(
       'div',

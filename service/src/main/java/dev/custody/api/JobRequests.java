@@ -204,9 +204,8 @@ final class JobRequests {
             }
             checkRequestId(target.restoreRequestId());
         }
-        if (target.backupInPeer() && !(action == JobAction.RESTORE_IN_PLACE && request.dryRun())) {
-            throw ApiException.createInvalidRequest(
-                    "target.backup_in_peer applies only to a dry run of action restore_in_place");
+        if (target.backupInPeer() && action != JobAction.RESTORE_IN_PLACE) {
+            throw ApiException.createInvalidRequest("target.backup_in_peer applies only to action restore_in_place");
         }
         if (target.allowUnreachablePeer() && action != JobAction.RESTORE_IN_PLACE) {
             throw ApiException.createInvalidRequest(

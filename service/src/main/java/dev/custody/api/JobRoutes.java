@@ -16,7 +16,6 @@ import dev.custody.control.ChangeScope;
 import dev.custody.control.Region;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
-import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.group.rpc.GroupReply;
@@ -28,7 +27,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,24 +92,46 @@ final class JobRoutes {
         JobRequest request = call.readBody(JobRequest.class);
         JobRequests.checkRequest(request);
         JobRequests.checkHoldEnd(request.action(), request.target(), maxHoldDuration, System.currentTimeMillis());
-        JobParameters parameters = JobRequests.deriveParameters(request);
-        var submission = new Submission(request, call.getCaller());
-        Supplier<JobDefinition> resolveDefinition = () -> new JobDefinition(
-                request.requestId(),
-                parameters,
-                submission.caller().name(),
-                System.currentTimeMillis(),
-                request.dryRun() ? resolveGroups(request) : resolveGroupsOnce(submission),
-                request.plan() == null ? null : request.plan().size());
         if (request.dryRun()) {
-            Job preview = submitter.previewJob(request.requestId(), parameters, resolveDefinition);
+            Job preview = submitter.previewJob(
+                    request.requestId(),
+                    JobRequests.deriveParameters(request),
+                    () -> createDefinition(request, call, resolveGroups(request)));
             return JobViews.describeJob(region.getName(), dryRun.evaluateJob(preview), true);
         }
-        Job job =
-                createSubmitter(call).submitJob(request.requestId(), parameters, request.attempt(), resolveDefinition);
-        unstoredGroups.invalidate(submission);
+        JobSubmitter callSubmitter = createSubmitter(call);
+        JobRequest takeovers = PlanSteps.findTakeoverStep(request, region.getName());
+        if (takeovers != null) {
+            // One scope covers both jobs, because a request is counted once.
+            ChangeScope scope = PlanSteps.deriveScope(request);
+            callSubmitter = new JobSubmitter(store, _ -> call.beginChange(scope));
+            var _ = submitter.findMatchingJob(request.requestId(), JobRequests.deriveParameters(request));
+            storeJob(takeovers, call, callSubmitter);
+        }
+        Job job = storeJob(request, call, callSubmitter);
         new ResyncPriorities(calls, submitter).applyAtSubmission(job, request.priority());
         return JobViews.describeJob(region.getName(), job, false);
+    }
+
+    private Job storeJob(JobRequest request, ApiCall call, JobSubmitter callSubmitter) {
+        var submission = new Submission(request, call.getCaller());
+        Job job = callSubmitter.submitJob(
+                request.requestId(),
+                JobRequests.deriveParameters(request),
+                request.attempt(),
+                () -> createDefinition(request, call, resolveGroupsOnce(submission)));
+        unstoredGroups.invalidate(submission);
+        return job;
+    }
+
+    private static JobDefinition createDefinition(JobRequest request, ApiCall call, List<JobDefinition.Group> groups) {
+        return new JobDefinition(
+                request.requestId(),
+                JobRequests.deriveParameters(request),
+                call.getCaller().name(),
+                System.currentTimeMillis(),
+                groups,
+                request.plan() == null ? null : request.plan().size());
     }
 
     /** Does not use the cache's loader, which would block other submissions while this one waits for a group. */

@@ -11,6 +11,7 @@ import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +109,9 @@ final class JobViews {
                 result.reason(),
                 result.backupId() == null ? job.findTargetBackup(groupIndex) : result.backupId(),
                 group.epoch() == null ? null : result.epoch(),
-                result.message().replace(job.formatRowRequestId(groupIndex), job.getRequestId()),
+                result.outcome() == Outcome.QUEUED
+                        ? job.describePeerStep(groupIndex)
+                        : result.message().replace(job.formatRowRequestId(groupIndex), job.getRequestId()),
                 result.downtimeMillis() == null ? null : result.downtimeMillis() / 1000.0);
     }
 }

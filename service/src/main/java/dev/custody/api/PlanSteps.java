@@ -1,19 +1,24 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.api.model.JobRequest;
 import dev.custody.api.model.PlanRow;
+import dev.custody.control.ChangeScope;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.PlannedCustody;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A region's part in a resync plan. A client sends the whole plan to both regions, first as a takeover and then as a
- * resync, and each job takes the rows in which its region has that step.
+ * A region's part in a resync plan. A client sends the whole plan to both regions. Each stores a job for the takeovers that it has,
+ * and one for its stand-downs, whose rows wait for the other region's takeovers.
  */
 final class PlanSteps {
     private PlanSteps() {}
@@ -41,6 +46,39 @@ final class PlanSteps {
             }
         }
         GroupFinder.checkSelection(PlanRow.selectGroups(rows));
+    }
+
+    /** Returns the job that precedes the resync {@code request} of a plan in {@code region}, or null if it has no takeover there. */
+    static @Nullable JobRequest findTakeoverStep(JobRequest request, String region) {
+        List<PlanRow> rows = request.plan();
+        if (rows == null
+                || request.action() != JobAction.RESYNC
+                || rows.stream().noneMatch(row -> row.keep().equals(region) && row.needsTakeover())) {
+            return null;
+        }
+        String requestId = request.requestId() + PlanRow.TAKEOVER_SUFFIX;
+        JobRequests.checkRequestId(requestId);
+        return new JobRequest(
+                requestId,
+                JobAction.TAKEOVER,
+                null,
+                false,
+                false,
+                request.clientUser(),
+                request.attempt(),
+                JobTarget.NONE,
+                null,
+                rows,
+                null,
+                null,
+                null);
+    }
+
+    static ChangeScope deriveScope(JobRequest request) {
+        return ChangeScope.createForJob(
+                request.requestId(),
+                JobAction.RESYNC,
+                requireNonNull(request.plan()).stream().map(PlanRow::group));
     }
 
     /** Returns, by group name, the precondition of each step that {@code request} has in {@code region}. */

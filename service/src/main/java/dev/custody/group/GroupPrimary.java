@@ -13,6 +13,7 @@ import dev.custody.group.command.CustodyCommands;
 import dev.custody.group.command.FailoverSource;
 import dev.custody.group.command.FailoverTarget;
 import dev.custody.group.command.GroupChanges;
+import dev.custody.group.command.PeerSteps;
 import dev.custody.group.command.ReplicaRebuild;
 import dev.custody.group.command.ResyncRequests;
 import dev.custody.group.command.ServerChanges;
@@ -92,6 +93,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final CloneCompletion cloneCompletion;
     private final GroupBackups backups;
     private final GroupChanges changes;
+    private final PeerSteps peerSteps;
     private final UnmanagedClientCheck clientCheck;
     private final AutomaticTakeover automaticTakeover;
 
@@ -151,6 +153,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
         this.changes = new GroupChanges(context, mirror, servers, cloneSource, backups, clientCheck);
+        this.peerSteps = new PeerSteps(context, mirror, changes);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
         context.logRecoveryTerm();
         markBusy();
@@ -158,7 +161,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
 
     void handleMirrorMessage(String peerNode, MirrorMessage message) {
         markBusy();
-        mirror.handleMessage(peerNode, message, backups::answerQuestion);
+        mirror.handleMessage(
+                peerNode, message, question -> backups.answerQuestion(question, peerSteps::answerCopyQuestion));
         resyncs.recordProtection();
     }
 
@@ -333,6 +337,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.ListRepairs _ -> respond.accept(new GroupReply.Repairs(log.listRepairs()));
             case GroupRequest.GetQuickStatus _ ->
                 sendDescription(respond, () -> describer.buildStatus(divergence.estimateDivergence()));
+            case GroupRequest.AwaitPeerStep step ->
+                peerSteps.awaitStep(step, () -> routeRequest(new GroupRequest.GetQuickStatus(), respond, retryLater));
             case GroupRequest.GetDetail detail -> sendDescription(respond, () -> describer.buildDetail(detail));
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);
             case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
@@ -418,6 +424,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         failoverTarget.advance();
         commands.advance();
         resyncs.advance();
+        peerSteps.advance(nowMillis);
         automaticTakeover.advance(nowMillis);
         audit.advance();
         cloneSource.advance();

@@ -30,6 +30,20 @@ public sealed interface BackupQuestion<R extends BackupReply> {
         }
     }
 
+    /** The receiver copies its backup to the sender, once for each attempt of the sender's restore in place. */
+    @Wire(4)
+    record CopyForRestore(
+            @Wire(1) String backupId,
+            @Wire(2) String restoreRequestId,
+            @Wire(3) int attemptNumber,
+            @Wire(4) String operator)
+            implements BackupQuestion<BackupReply.CopyResult> {
+        @Override
+        public Class<BackupReply.CopyResult> getReplyType() {
+            return BackupReply.CopyResult.class;
+        }
+    }
+
     @Wire(3)
     record DescribeCopy(@Wire(1) String backupId) implements BackupQuestion<BackupReply.CopyStatus> {
         @Override

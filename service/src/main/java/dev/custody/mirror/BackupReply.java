@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.model.CommandResult;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Wire;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface BackupReply {
     @Wire(1)
     record HoldsMerged() implements BackupReply {}
+
+    /** {@code result} is null while the copy runs. */
+    @Wire(4)
+    record CopyResult(@Wire(1) @Nullable CommandResult result) implements BackupReply {}
 
     /** {@code objection} is null if the deletion may proceed. */
     @Wire(2)

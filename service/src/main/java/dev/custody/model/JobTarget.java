@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param allCopies whether the request is sent to both regions. Whatever protects the peer's copy then refuses a
  *     deletion, and a hold or unhold also reaches a copy that the peer's job has missed
  * @param restoreRequestId the restore in place, in the peer region, for which a backup is copied
- * @param backupInPeer whether the dry run of a restore in place assumes that the backup is first copied from the peer
+ * @param backupInPeer whether a restore in place first has the peer copy the backup, unless this region stores it
  * @param allowUnreachablePeer whether a restore in place proceeds if the peer does not answer at its start
  * @param expireAfterSeconds the retention of a new recovery point; null keeps it until it is deleted
  * @param localOnly whether a new recovery point is not copied to the peer region
@@ -112,11 +112,20 @@ public record JobTarget(
     }
 
     /** Returns the part that a retry must repeat. One that gives the same age keeps the time of the first submission. */
-    public JobTarget omitDerivedTime() {
-        return at == null || at.ageMillis() == null ? this : withPointTime(new PointTime(0, at.ageMillis()));
+    public JobTarget omitDerivedFields() {
+        return (at == null || at.ageMillis() == null ? this : withPointTime(new PointTime(0, at.ageMillis())))
+                .withBackupInPeer(false);
     }
 
     public JobTarget withUnreachablePeerAllowed(boolean allowed) {
+        return withPeerOptions(backupInPeer, allowed);
+    }
+
+    public JobTarget withBackupInPeer(boolean isInPeer) {
+        return withPeerOptions(isInPeer, allowUnreachablePeer);
+    }
+
+    private JobTarget withPeerOptions(boolean isBackupInPeer, boolean allowsUnreachablePeer) {
         return new JobTarget(
                 backupId,
                 newGroup,
@@ -125,8 +134,8 @@ public record JobTarget(
                 purge,
                 allCopies,
                 restoreRequestId,
-                backupInPeer,
-                allowed,
+                isBackupInPeer,
+                allowsUnreachablePeer,
                 expireAfterSeconds,
                 localOnly,
                 holdUntilMillis,
@@ -150,11 +159,6 @@ public record JobTarget(
                 null,
                 null,
                 null);
-    }
-
-    public static JobTarget selectBackupInPeer(String backupId) {
-        return new JobTarget(
-                backupId, null, false, false, false, false, null, true, false, null, false, null, null, null);
     }
 
     public static JobTarget describeHold(

@@ -768,7 +768,7 @@ components:
           description: For copy_backup, the peer's restore_in_place that will follow. Both regions keep the backup for it
           type: [string, 'null']
         backup_in_peer:
-          description: For a dry run of restore_in_place, whether to assume that the backup is first copied from the peer
+          description: For restore_in_place, whether the job first has the peer copy the backup, if this region lacks it
           type: boolean
         allow_unreachable_peer:
           description: Lets restore_in_place start although the peer does not answer, and may have taken the group over
@@ -1315,8 +1315,8 @@ components:
           type: [integer, 'null']
         plan:
           description: >-
-            In place of groups. Send the same rows to both regions, first as takeover with request_id ID:takeover and,
-            once both jobs have finished, as resync with request_id ID. Each job takes the rows that have its step
+            In place of groups. Send the same rows to both regions as resync. Each stores its takeovers as job
+            ID:takeover and its stand-downs as job ID, and finishes them without the client
           type: [array, 'null']
           items: {$ref: '#/components/schemas/PlanRow'}
         backups: {$ref: '#/components/schemas/BackupSelection'}

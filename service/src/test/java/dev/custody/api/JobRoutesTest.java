@@ -108,16 +108,31 @@ class JobRoutesTest {
         String plan = "[%s, %s, %s]"
                 .formatted(formatRow("a", "north", 1), formatRow("b", "north", 3), formatRow("c", "south", 1));
 
-        JobView takeover = api.post("/v1/jobs", PLAN_STEP.formatted("p:takeover", "takeover", plan), JobView.class);
         JobView resync = api.post("/v1/jobs", PLAN_STEP.formatted("p", "resync", plan), JobView.class);
+        JobView takeover = api.get("/v1/jobs/p:takeover?wait_seconds=0.01", JobView.class);
 
         assertThat(takeover.results()).extracting(JobView.Result::group).containsExactly("a");
         assertThat(resync.results()).extracting(JobView.Result::group).containsExactly("c");
+        assertThat(api.post("/v1/jobs", PLAN_STEP.formatted("p:takeover", "takeover", plan), JobView.class))
+                .isEqualTo(takeover);
         api.expectError(
                 "POST",
                 "/v1/jobs",
                 PLAN_STEP.formatted("p", "resync", plan.replace("3", "5")),
                 ApiError.Code.REQUEST_ID_CONFLICT);
+    }
+
+    @Test
+    void storesNoTakeoverOfAPlanWhoseRequestIdConflicts() {
+        api.post("/v1/jobs", RESYNC.formatted("{'split': true}"), JobView.class);
+
+        api.expectError(
+                "POST",
+                "/v1/jobs",
+                PLAN_STEP.formatted("r1", "resync", "[%s]".formatted(formatRow("a", "north", 1))),
+                ApiError.Code.REQUEST_ID_CONFLICT);
+
+        api.expectError("GET", "/v1/jobs/r1:takeover", "", ApiError.Code.UNKNOWN_JOB);
     }
 
     @Test

@@ -239,7 +239,8 @@ final class BackupLifecycleTest {
         assertThat(completeJob(fixture.north, JobAction.UNHOLD_BACKUP, finalState)
                         .message())
                 .endsWith("will now be deleted");
-        fixture.skipTime(Duration.ZERO);
+        // The reader above keeps the backup until its lease ends.
+        fixture.skipTime(Duration.ofSeconds(10));
         assertThat(fixture.north.awaitDetail(GROUP_NAME).backups())
                 .extracting(Backup::id)
                 .containsExactly(fixture.backupId);

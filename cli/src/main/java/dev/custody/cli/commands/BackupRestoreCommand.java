@@ -8,18 +8,16 @@ import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
-import dev.custody.cli.client.IncompleteException;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -93,16 +91,10 @@ final class BackupRestoreCommand extends BackupJobCommand {
         }
         confirmRestore(region);
         side.checkUnchanged(candidates);
-        IntSupplier restore = () -> restoreSide(candidates, side, region, order);
         return localCopy.isPresent()
-                ? restore.getAsInt()
-                : reportErrors(
-                        List.of(region),
-                        order,
-                        () -> copyAndRestore(findBestHolder(cluster), region, order, () -> {
-                            side.checkUnchanged(candidates);
-                            return restore.getAsInt();
-                        }));
+                ? restoreSide(candidates, side, region, order)
+                : restoreFromPeer(
+                        findBestHolder(cluster), region, order, next -> restoreSide(candidates, side, region, next));
     }
 
     /** A job that has ended without a restore can start a new attempt, which needs the same check as the first. */
@@ -138,32 +130,40 @@ final class BackupRestoreCommand extends BackupJobCommand {
         return exitCode;
     }
 
-    /** The restore is checked first, so that its refusal leaves no copy behind. */
-    private int copyAndRestore(ApiClient holder, ApiClient region, JobRunner.Order order, IntSupplier restore) {
-        JobView preview = new JobRunner(region, getDeadline(), output::printWarning)
-                .submitJob(new JobRunner.Order(
-                        order.requestId(),
-                        order.action(),
-                        order.groups(),
-                        options.force,
-                        true,
-                        JobTarget.selectBackupInPeer(backupId)));
-        if (new JobReport(preview).computeExitCode() != ExitCode.DONE) {
-            return printReport(preview);
-        }
-        JobView copy = copyBackup(holder, order.requestId());
-        if (!copy.finished()) {
-            throw new IncompleteException("timeout during the backup's copy, before the restore was submitted");
-        }
-        boolean isCopied = new JobReport(copy).computeExitCode() == ExitCode.DONE
-                || copy.results().stream().anyMatch(result -> result.reason() == RefusalReason.BLOCKS_LOST);
-        if (!isCopied) {
+    /** The restore is checked first, so that its refusal leaves no copy behind. A dry run also checks the copy. */
+    private int restoreFromPeer(
+            ApiClient holder, ApiClient region, JobRunner.Order localOrder, ToIntFunction<JobRunner.Order> restore) {
+        var order = new JobRunner.Order(
+                localOrder.requestId(),
+                localOrder.action(),
+                localOrder.groups(),
+                localOrder.force(),
+                localOrder.dryRun(),
+                localOrder.target().withBackupInPeer(true));
+        output.printProgress("the backup is first copied from " + holder.getRegionName());
+        return reportErrors(List.of(region), order, () -> {
+            JobView preview = submitJobs(List.of(region), order.asDryRun(), getDeadline(), true);
+            if (new JobReport(preview).computeExitCode() != ExitCode.DONE) {
+                return printReport(preview);
+            }
+            return order.dryRun() ? previewCopy(holder, preview) : restore.applyAsInt(order);
+        });
+    }
+
+    private int previewCopy(ApiClient holder, JobView restorePreview) {
+        var order = new JobRunner.Order(
+                UUID.randomUUID().toString(),
+                JobAction.COPY_BACKUP,
+                GroupSelection.selectNames(List.of(getGroupName())),
+                false,
+                true,
+                JobTarget.selectBackupForRestore(backupId, restorePreview.requestId()));
+        JobView copy = submitJobs(List.of(holder), order, getDeadline(), true);
+        if (new JobReport(copy).computeExitCode() != ExitCode.DONE
+                && copy.results().stream().noneMatch(result -> result.reason() == RefusalReason.BLOCKS_LOST)) {
             return printReport(copy);
         }
-        if (!order.dryRun()) {
-            return restore.getAsInt();
-        }
-        printReport(preview);
+        printReport(restorePreview);
         return reportLosses(holder.findBackup(backupId));
     }
 
@@ -208,20 +208,5 @@ final class BackupRestoreCommand extends BackupJobCommand {
                     "nothing was changed: the copy of backup %1$s in %2$s has lost blocks, and none are known in %3$s. Next: custody backup verify %1$s --region %3$s, custody backup delete %1$s --region %2$s, and repeat this command; or restore the damaged copy with --region %2$s"
                             .formatted(backupId, copy.storedIn(), best.storedIn()));
         }
-    }
-
-    /** The job runs in the other region, so its ID is derived from the restore's, and a repeated command joins it. */
-    private JobView copyBackup(ApiClient holder, String requestId) {
-        output.printProgress("the backup is first copied from " + holder.getRegionName());
-        JobRunner runner = new JobRunner(holder, getDeadline(), output::printWarning);
-        var order = new JobRunner.Order(
-                UUID.nameUUIDFromBytes(("copy for restore:" + requestId).getBytes(StandardCharsets.UTF_8))
-                        .toString(),
-                JobAction.COPY_BACKUP,
-                GroupSelection.selectNames(List.of(getGroupName())),
-                false,
-                changeOptions.dryRun,
-                JobTarget.selectBackupForRestore(backupId, requestId));
-        return runner.awaitJob(runner.submitJob(order), JobReport.createProgressListener(output));
     }
 }

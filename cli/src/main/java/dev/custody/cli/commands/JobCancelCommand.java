@@ -41,21 +41,9 @@ final class JobCancelCommand extends ClusterCommand {
         }
         job = cancelJobs(cluster, jobs).mergeParts();
         new JobReport(job).printResult(output);
-        // `resync apply` submits no stand-down after a cancelled takeover, unless it had stopped waiting for that.
-        boolean mayMissGroups = jobs.missingGroupCount() > 0
-                && !(jobs.failures().isEmpty()
-                        && ResyncApplyCommand.isCancelledTakeover(job)
-                        && !hasStandDowns(cluster, jobs.requestId()));
-        return (job.finished() || changeOptions.noWait) && !mayMissGroups ? ExitCode.DONE : ExitCode.INCOMPLETE;
-    }
-
-    private boolean hasStandDowns(ClusterClient cluster, String requestId) {
-        boolean isSubmitted = RequestJobs.findJobs(jobReference.restrictClient(cluster), requestId).parts().stream()
-                .anyMatch(part -> part.action().isStandDown());
-        if (isSubmitted) {
-            output.printWarning("the plan's stand-downs were submitted meanwhile; repeat the cancellation");
-        }
-        return isSubmitted;
+        return (job.finished() || changeOptions.noWait) && jobs.missingGroupCount() == 0
+                ? ExitCode.DONE
+                : ExitCode.INCOMPLETE;
     }
 
     private RequestJobs cancelJobs(ClusterClient cluster, RequestJobs jobs) {

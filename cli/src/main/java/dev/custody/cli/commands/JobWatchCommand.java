@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
         name = "watch",
         description = "Wait for a job, and for a resync's groups to be protected. Exit with its outcome.")
 final class JobWatchCommand extends ClusterCommand {
-    /** Exceeds the time that {@code resync apply} waits for its takeovers before it submits the stand-downs. */
+    /** Covers the time between the submissions of a plan to its two regions. */
     private static final Duration MISSING_GROUPS_TIMEOUT = Duration.ofMinutes(1);
 
     @Mixin

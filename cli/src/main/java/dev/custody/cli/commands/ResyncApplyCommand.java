@@ -6,13 +6,12 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.PlanRow;
-import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.Deadline;
-import dev.custody.cli.client.IncompleteException;
 import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.RequestJobs;
 import dev.custody.cli.plan.PlanEstimate;
 import dev.custody.cli.plan.PlanEstimate.Choice;
 import dev.custody.cli.plan.PlanReader;
@@ -20,9 +19,7 @@ import dev.custody.cli.plan.ResyncPlan;
 import dev.custody.cli.plan.SplitGroup;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
-import dev.custody.model.Outcome;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -33,9 +30,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "apply", description = "Carry out a plan: its takeovers, then its stand-downs in both regions.")
 final class ResyncApplyCommand extends JobCommand {
-    /** A takeover that is still unfinished by then delays only its own row, which is refused until the next attempt. */
-    private static final Duration TAKEOVER_TIMEOUT = Duration.ofSeconds(30);
-
     @Parameters(paramLabel = "FILE", description = "The plan, as CSV.")
     private Path file;
 
@@ -54,23 +48,31 @@ final class ResyncApplyCommand extends JobCommand {
             previewAndConfirm(cluster, plan);
         }
 
-        List<ApiClient> losingRegions = listRegions(cluster, rows.stream().map(PlanRow::findLosingRegion));
         List<ApiClient> raisedRegions = listRegions(
                 cluster, rows.stream().filter(PlanRow::needsTakeover).map(PlanRow::keep));
-        JobRunner.Order standDowns = JobRunner.Order.createPlanStep(
-                        requestId, JobAction.RESYNC, rows, changeOptions.dryRun)
+        // A region with takeovers comes first, because the other's stand-downs wait for them.
+        List<ApiClient> regions = Stream.concat(
+                        raisedRegions.stream(),
+                        listRegions(cluster, rows.stream().map(PlanRow::findLosingRegion)).stream())
+                .distinct()
+                .toList();
+        JobRunner.Order order = JobRunner.Order.createPlanStep(requestId, JobAction.RESYNC, rows, changeOptions.dryRun)
                 .withPriority(resyncOptions.priority);
         FollowUp followUp = resyncOptions.createFollowUp(cluster, output);
         Deadline deadline = getDeadline();
-        return reportErrors(losingRegions, standDowns, () -> {
+        return reportErrors(regions, order, () -> {
             if (changeOptions.hasExplicitRequestId()) {
-                checkEarlierResyncs(losingRegions, standDowns, deadline);
+                checkEarlierResyncs(regions, order, deadline);
             }
-            runTakeovers(
-                    raisedRegions,
-                    JobRunner.Order.createPlanStep(takeoverRequestId, JobAction.TAKEOVER, rows, changeOptions.dryRun),
-                    deadline);
-            return runAndReport(losingRegions, standDowns, deadline, followUp);
+            if (changeOptions.dryRun && !raisedRegions.isEmpty()) {
+                var takeovers = JobRunner.Order.createPlanStep(takeoverRequestId, JobAction.TAKEOVER, rows, true);
+                reportFailedTakeovers(submitJobs(raisedRegions, takeovers, deadline, true));
+            }
+            int exitCode = runAndReport(regions, order, deadline, followUp);
+            if (exitCode == ExitCode.REFUSED && !changeOptions.dryRun) {
+                RequestJobs.findPlanTakeovers(cluster, requestId).forEach(this::reportFailedTakeovers);
+            }
+            return exitCode;
         });
     }
 
@@ -80,27 +82,12 @@ final class ResyncApplyCommand extends JobCommand {
         return true;
     }
 
-    private void runTakeovers(List<ApiClient> regions, JobRunner.Order order, Deadline deadline) {
-        if (!regions.isEmpty()) {
-            JobView job = submitJobs(regions, order, deadline.limitTo(TAKEOVER_TIMEOUT), true);
-            output.printProgress(new JobReport(job).formatOutcomes());
-            if (isCancelledTakeover(job)) {
-                throw new CommandException(
-                        ExitCode.INCOMPLETE,
-                        "the plan was cancelled during its takeovers; to continue, make a new plan");
-            }
-            // The stand-downs of unfinished takeovers would only be refused.
-            if (!job.finished() && deadline.hasExpired()) {
-                new JobReport(job).printResult(output);
-                throw new IncompleteException(
-                        "timeout during the plan's takeovers, before any stand-down was submitted");
-            }
-        }
-    }
-
-    static boolean isCancelledTakeover(JobView job) {
-        return job.action() == JobAction.TAKEOVER
-                && job.results().stream().anyMatch(result -> result.outcome() == Outcome.CANCELLED);
+    private void reportFailedTakeovers(JobView job) {
+        job.withoutDoneResults()
+                .results()
+                .forEach(result -> output.printWarning("the takeover of %s in %s is %s: %s"
+                        .formatted(
+                                result.group(), job.region(), Formats.formatEnum(result.outcome()), result.message())));
     }
 
     /** The figures are those of now, which may exceed the file's. */

@@ -144,29 +144,15 @@ class BackupChangeCommandsTest {
     }
 
     @Test
-    void namesRestoreInItsCopy() {
+    void submitsOneJobThatCopiesAndRestoresAtTheCheckedEpoch() {
         cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
 
-        cluster.runCommand("backup restore --in-place --yes --request-id undo " + BACKUP_ID);
+        cluster.runCommand("backup restore --in-place --yes " + BACKUP_ID);
 
-        assertThat(listSubmissions().getFirst().at("/target/restore_request_id").asText())
-                .isEqualTo("undo");
-    }
-
-    @Test
-    void saysThatRestoreMustBeRepeatedAfterTimeoutDuringItsCopy() {
-        cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
-        var runningRow = new JobView.Result("orders", Outcome.RUNNING, null, BACKUP_ID, 1L, "copying");
-        JobView copy = ApiSamples.createJob("north", JobAction.COPY_BACKUP, null, Map.of(), runningRow);
-        cluster.north.setHandler("/v1/jobs", _ -> copy);
-        cluster.north.setHandler("/v1/jobs/" + copy.requestId(), _ -> copy);
-
-        FakeCluster.Result result =
-                cluster.runCommand("backup restore --in-place --yes --timeout 5s --request-id undo " + BACKUP_ID);
-
-        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
-        assertThat(result.stderr()).contains("repeat the command with --request-id undo");
-        assertThat(result.stdout()).doesNotContain("custody job watch");
+        assertThat(listSubmissions()).singleElement().satisfies(request -> {
+            assertThat(request.at("/target/backup_in_peer").asBoolean()).isTrue();
+            assertThat(request.at("/confirmed_groups/orders").asLong()).isEqualTo(2);
+        });
     }
 
     @Test
@@ -205,23 +191,6 @@ class BackupChangeCommandsTest {
                         1024L));
 
         assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.REFUSED);
-    }
-
-    @Test
-    void restoresNothingThatIsTakenOverDuringItsCopy() {
-        cluster.south.setHandler("/v1/backups/" + BACKUP_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "absent"));
-        cluster.north.setHandler("/v1/jobs", _ -> {
-            cluster.setGroups(
-                    List.of(createGroup(CustodyState.ACTIVE, 3)), List.of(createGroup(CustodyState.ACTIVE, 2)));
-            return ApiSamples.createJob("north", JobAction.COPY_BACKUP, null, Map.of(), createRow(BACKUP_ID, null));
-        });
-
-        FakeCluster.Result result = cluster.runCommand("backup restore --in-place --yes " + BACKUP_ID);
-
-        assertThat(listSubmissions())
-                .extracting(request -> request.required("action").asText())
-                .containsExactly("copy_backup");
-        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
     }
 
     @Test

@@ -153,16 +153,17 @@ final class PlanCommandsTest {
     }
 
     @Test
-    void submitsNoStandDownAfterTimeoutDuringTakeovers() {
+    void submitsThePlanToBothRegionsBeforeItWaits() {
         cluster.runCommand("resync plan --split --keep north -o", file);
-        cluster.north.setHandler(
-                "/v1/jobs",
-                _ -> createJob("north", JobAction.TAKEOVER, 3, Map.of(), createResult("a", Outcome.RUNNING)));
+        cluster.north.setHandler("/v1/jobs", _ -> createJob("north", JobAction.RESYNC, 3, Map.of()));
+        cluster.south.setHandler(
+                "/v1/jobs", _ -> createJob("south", JobAction.RESYNC, 3, Map.of(), createResult("a", Outcome.QUEUED)));
 
         FakeCluster.Result result = cluster.runCommand("resync apply --yes --timeout 0s", file);
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
-        assertThat(cluster.south.listRequests("/v1/jobs")).isEmpty();
+        assertThat(cluster.north.listRequests("/v1/jobs")).hasSize(1);
+        assertThat(cluster.south.listRequests("/v1/jobs")).hasSize(1);
     }
 
     @Test

@@ -114,21 +114,15 @@ class PlanJobCommandsTest {
         assertThat(cluster.south.listRequests(takeoverPath + "/cancel")).hasSize(1);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 0", "true, 4"})
-    void reportsStandDownsThatWereSubmittedWhileTakeoverWasCancelled(boolean isSubmitted, int expectedExitCode) {
+    @Test
+    void reportsThatStandDownsMayFollowACancelledTakeover() {
         String takeoverPath = JOB_PATH + PlanRow.TAKEOVER_SUFFIX;
         List.of(JOB_PATH, JOB_PATH + "/cancel")
                 .forEach(path -> cluster.north.setHandler(path, _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "none")));
         cluster.south.setHandler(takeoverPath, _ -> createTakeover(Outcome.RUNNING));
-        cluster.south.setHandler(takeoverPath + "/cancel", _ -> {
-            if (isSubmitted) {
-                setSouthJob(Outcome.RUNNING, Map.of());
-            }
-            return createTakeover(Outcome.CANCELLED);
-        });
+        cluster.south.setHandler(takeoverPath + "/cancel", _ -> createTakeover(Outcome.CANCELLED));
 
-        assertThat(cluster.runCommand("job cancel", REQUEST_ID).exitCode()).isEqualTo(expectedExitCode);
+        assertThat(cluster.runCommand("job cancel", REQUEST_ID).exitCode()).isEqualTo(ExitCode.INCOMPLETE);
     }
 
     private static JobView createTakeover(Outcome outcome) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.JobView;
-import dev.custody.api.model.PlanRow;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.Deadline;
@@ -22,6 +21,7 @@ import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.orders.OrderClient;
 import dev.custody.lab.orders.OrderRecords;
 import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,14 +51,10 @@ class PlanAndFailoverIT {
                 .containsOnly("done");
         runCustody("takeover plan-1 plan-2 --region south").assertSuccess();
         ResyncPlan plan = PlanReader.readPlan(file);
-        // The first step is sent out of order, and the client then dies after the takeover.
-        assertThat(runStep(plan, SOUTH, JobAction.RESYNC, "")
-                        .results()
-                        .getFirst()
-                        .reason()
-                        .name())
-                .isEqualTo("TAKEOVER_PENDING");
-        runStep(plan, NORTH, JobAction.TAKEOVER, PlanRow.TAKEOVER_SUFFIX);
+        // The regions get the plan in the less convenient order, and no client waits for it.
+        assertThat(submitPlan(plan, SOUTH).results().getFirst().outcome()).isEqualTo(Outcome.QUEUED);
+        submitPlan(plan, NORTH);
+        runCustody("group wait plan-0 plan-3 --for protected").assertSuccess();
 
         CommandOutput first = runCustody("resync apply %s --yes --json", file).assertExitCode(ExitCode.REFUSED);
         CommandOutput second = runCustody("resync apply %s --yes --json", file).assertExitCode(ExitCode.REFUSED);
@@ -167,11 +163,10 @@ class PlanAndFailoverIT {
         return selector;
     }
 
-    private static JobView runStep(ResyncPlan plan, String region, JobAction action, String requestIdSuffix) {
-        JobRunner runner = new JobRunner(getRegion(region), new Deadline(Operator.TIMEOUT), _ -> {});
-        var order =
-                JobRunner.Order.createPlanStep(plan.deriveRequestId() + requestIdSuffix, action, plan.rows(), false);
-        return runner.awaitJob(runner.submitJob(order), _ -> {});
+    private static JobView submitPlan(ResyncPlan plan, String region) {
+        return new JobRunner(getRegion(region), new Deadline(Operator.TIMEOUT), _ -> {})
+                .submitJob(
+                        JobRunner.Order.createPlanStep(plan.deriveRequestId(), JobAction.RESYNC, plan.rows(), false));
     }
 
     private static ApiClient getRegion(String region) {

@@ -7,6 +7,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
+import dev.custody.model.PlannedCustody;
 import dev.custody.model.Reprotection;
 import dev.custody.runtime.Failpoint;
 import java.util.ArrayList;
@@ -126,14 +127,7 @@ public record Job(
         Failpoint.AFTER_DISPATCH_RECORD.notifyHandler(getGroupName(groupIndex));
         GroupProgress group = groups.get(groupIndex);
         JobDefinition.Group submitted = definition.groups().get(groupIndex);
-        GroupRequest.Attempt current = new GroupRequest.Attempt(
-                formatRowRequestId(groupIndex),
-                group.attempt(),
-                term,
-                requireNonNull(submitted.epoch()),
-                submitted.requestRecordCount(),
-                definition.operator(),
-                dryRun);
+        GroupRequest.Attempt current = createAttempt(groupIndex, term, dryRun);
         return switch (definition.parameters().action()) {
             case TAKEOVER ->
                 new GroupRequest.TakeOver(current, definition.parameters().force(), submitted.planned());
@@ -150,6 +144,38 @@ public record Job(
                         resolveTarget(groupIndex),
                         definition.parameters().force());
         };
+    }
+
+    /** Creates the request whose answer makes a queued row ready for its dispatch. */
+    GroupRequest<GroupReply.Status> createTermQuery(int groupIndex) {
+        JobTarget target = definition.parameters().target();
+        return describePeerStep(groupIndex).isEmpty()
+                ? new GroupRequest.GetQuickStatus()
+                : new GroupRequest.AwaitPeerStep(
+                        createAttempt(groupIndex, 0, false),
+                        definition.groups().get(groupIndex).planned(),
+                        target.backupId());
+    }
+
+    /** Names the step in the peer region that precedes the row's command. It is empty if there is none. */
+    public String describePeerStep(int groupIndex) {
+        PlannedCustody planned = definition.groups().get(groupIndex).planned();
+        if (planned != null && planned.peerTakeoverRequestId() != null) {
+            return "follows the plan's takeover in the other region";
+        }
+        return definition.parameters().target().backupInPeer() ? "follows the backup's copy from the other region" : "";
+    }
+
+    private GroupRequest.Attempt createAttempt(int groupIndex, long term, boolean dryRun) {
+        JobDefinition.Group submitted = definition.groups().get(groupIndex);
+        return new GroupRequest.Attempt(
+                formatRowRequestId(groupIndex),
+                groups.get(groupIndex).attempt(),
+                term,
+                requireNonNull(submitted.epoch()),
+                submitted.requestRecordCount(),
+                definition.operator(),
+                dryRun);
     }
 
     public GroupRequest.PrioritizeResync createPriorityRequest(int groupIndex) {

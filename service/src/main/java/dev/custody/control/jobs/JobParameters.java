@@ -22,6 +22,6 @@ public record JobParameters(
         return action == other.action
                 && force == other.force
                 && selectionDigest.equals(other.selectionDigest)
-                && target.omitDerivedTime().equals(other.target.omitDerivedTime());
+                && target.omitDerivedFields().equals(other.target.omitDerivedFields());
     }
 }

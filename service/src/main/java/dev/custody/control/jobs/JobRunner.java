@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Drives one job. It alternates between writing the buffered answers to the job's log and reconciling its calls with
  * what the log then says. It acts on the log alone, so a write with an unknown outcome needs no special case.
  *
- * <p>A queued group is first asked for its term. While it has no primary it therefore stays queued, instead of being
+ * <p>A queued group is first asked for its term, and for the end of any step in the peer that precedes it. While it has no primary it therefore stays queued, instead of being
  * dispatched in a term that is about to end. A command is sent once, after its dispatch is in the log; if the answer is
  * lost, the attempt is aborted.
  */
@@ -274,7 +274,7 @@ final class JobRunner {
         }
         if (group.getOutcome() == Outcome.QUEUED) {
             if (task.phase == Phase.IDLE) {
-                callGroup(groupName, task, Phase.READING_TERM, new GroupRequest.GetQuickStatus(), status -> {
+                callGroup(groupName, task, Phase.READING_TERM, storedJob.createTermQuery(groupIndex), status -> {
                     task.term = status.term();
                     task.phase = loop.getMonotonicMillis() - task.startMillis < QUEUED_SLOT_MILLIS
                             ? Phase.TERM_KNOWN

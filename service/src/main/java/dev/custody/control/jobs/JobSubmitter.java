@@ -180,7 +180,8 @@ public final class JobSubmitter {
                         Stream.ofNullable(definition.parameters().target().newGroup())));
     }
 
-    private @Nullable Job findMatchingJob(String requestId, JobParameters parameters) {
+    /** Throws if {@code requestId} belongs to a job with other parameters, or to a deleted one. */
+    public @Nullable Job findMatchingJob(String requestId, JobParameters parameters) {
         Job job = store.findJob(requestId);
         if (job == null && store.hasExpired(requestId)) {
             throw new RequestIdConflictException(requestId);

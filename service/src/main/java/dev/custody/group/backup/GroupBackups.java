@@ -4,6 +4,7 @@ import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
+import java.util.function.Function;
 
 /** The parts of a primary that take recovery points, and decide how long its backups stay. It routes the peer's questions and time to them. */
 public final class GroupBackups {
@@ -42,8 +43,10 @@ public final class GroupBackups {
     }
 
     /** The reply describes the proposed state. */
-    public BackupReply answerQuestion(BackupQuestion<?> question) {
+    public BackupReply answerQuestion(
+            BackupQuestion<?> question, Function<BackupQuestion.CopyForRestore, BackupReply> runCopy) {
         return switch (question) {
+            case BackupQuestion.CopyForRestore copy -> runCopy.apply(copy);
             case BackupQuestion.MergeHolds merge -> holds.mergeRecords(merge);
             case BackupQuestion.VoteOnDeletion vote -> deletions.voteOnDeletion(vote);
             case BackupQuestion.DescribeCopy(String backupId) -> deletions.describeCopy(backupId);

@@ -90,11 +90,15 @@ public final class GroupChanges {
     }
 
     private void runResolvedChange(AttemptRun run, JobTarget target, boolean force) {
-        if (target.backupInPeer()) {
-            previewRestoreAfterCopy(run, requireNonNull(target.backupId()), force);
+        String sourceId = target.backupId();
+        if (target.backupInPeer() && context.getProposed().findBackupOrFork(requireNonNull(sourceId)) == null) {
+            if (run.attempt().dryRun()) {
+                previewRestoreAfterCopy(run, sourceId, force);
+            } else {
+                refuseRestoreWithoutCopy(run, target, force);
+            }
             return;
         }
-        String sourceId = target.backupId();
         String backupId = sourceId == null ? null : Names.removeForkSuffix(sourceId);
         if (!isAllowed(run, () -> backupId == null ? null : checkBackup(run.action(), backupId))
                 || !isAllowed(run, () -> sourceId == null ? null : rules.checkForkUse(run.action(), sourceId))
@@ -124,9 +128,10 @@ public final class GroupChanges {
                 new BackupRetention(context).pinForAttempt(run.attempt(), requireNonNull(backupId));
                 Supplier<@Nullable Refusal> check = createRestoreCheck(run, backup);
                 // The first check avoids stopping the managed servers for a restore that will be refused.
+                // A restore that has waited for its copy has outlasted its client's view of both regions.
                 runAfterFirstPeerCheck(
                         run,
-                        target.allowUnreachablePeer(),
+                        !target.backupInPeer() && (target.allowUnreachablePeer() || rules.hasSupersededPeer()),
                         check,
                         hasPeerAnswered -> runWithoutUnmanagedClients(
                                 run,
@@ -208,6 +213,21 @@ public final class GroupChanges {
                                 GroupCommand.CloseAttempt::new);
                     }
                 }));
+    }
+
+    /** The wait of {@link PeerSteps} has ended without the backup, so the peer is asked for the reason. */
+    private void refuseRestoreWithoutCopy(AttemptRun run, JobTarget target, boolean force) {
+        String backupId = requireNonNull(target.backupId());
+        if (!isAllowed(run, () -> rules.checkOwnership(run.attempt().expectedEpoch()))) {
+            return;
+        }
+        mirror.askPeer(PeerSteps.createCopyQuestion(run.attempt(), backupId), reply -> {
+            if (context.getProposed().findBackupOrFork(backupId) != null) {
+                runResolvedChange(run, target, force);
+            } else if (!run.answerIfClosed()) {
+                run.refuseIfPresent(rules.refuseMissingCopy(backupId, reply), null);
+            }
+        });
     }
 
     private @Nullable Refusal checkBackup(JobAction action, String backupId) {
@@ -422,17 +442,13 @@ public final class GroupChanges {
 
     /**
      * Reads the peer's custody for a restore in place. The answer is optional if the operator has chosen this side, by a takeover
-     * or with {@code allowsUnreachablePeer}. {@code change} receives whether the peer has answered.
+     * or in the request. {@code change} receives whether the peer has answered.
      */
     private void runAfterFirstPeerCheck(
-            AttemptRun run,
-            boolean allowsUnreachablePeer,
-            Supplier<@Nullable Refusal> check,
-            Consumer<Boolean> change) {
+            AttemptRun run, boolean isAnswerOptional, Supplier<@Nullable Refusal> check, Consumer<Boolean> change) {
         if (!isAllowed(run, check)) {
             return;
         }
-        boolean isAnswerOptional = allowsUnreachablePeer || rules.hasSupersededPeer();
         Consumer<@Nullable PeerReport> handleReport = report -> {
             if (isAllowed(run, check)
                     && ((report == null && isAnswerOptional)

@@ -8,13 +8,17 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.Backup;
+import dev.custody.model.CommandResult;
 import dev.custody.model.HoldRecord;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
+import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The preconditions of changes to a group or its backups, in the proposed state. A check returns null if they hold. */
@@ -166,6 +170,25 @@ public record ChangeRules(PrimaryContext context) {
                     "{peer} did not answer, and may have taken {group} over. Next: restore the link and repeat this command or, to restore {local} in any case, custody backup restore with --region {local} and a new request ID");
         }
         return report.record().custody().isStandby() ? null : checkNotFlagged();
+    }
+
+    /** Says why the peer's copy for a restore has not arrived. {@code reply} is null if the peer did not answer. */
+    public Refusal refuseMissingCopy(String backupId, BackupReply.@Nullable CopyResult reply) {
+        CommandResult copy = reply == null ? null : reply.result();
+        if (copy == null) {
+            return refuse(
+                    reply == null ? RefusalReason.PEER_UNREACHABLE : RefusalReason.COPY_IN_PROGRESS,
+                    "nothing was restored, because {peer} stopped answering before backup " + backupId
+                            + " had arrived. A copy that has begun continues. Next: repeat this command");
+        }
+        return copy.outcome() == Outcome.DONE
+                ? refuse(
+                        RefusalReason.UNKNOWN_BACKUP,
+                        "the copy of backup " + backupId
+                                + " in {local} has been deleted. Next: repeat this command with a new request ID")
+                : new Refusal(
+                        Objects.requireNonNullElse(copy.reason(), RefusalReason.UNKNOWN_BACKUP),
+                        "nothing was restored, because the backup was not copied: " + copy.message());
     }
 
     public @Nullable Refusal checkDrill() {

@@ -128,6 +128,16 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(6) String operator,
             @Wire(7) boolean dryRun) {}
 
+    /**
+     * Like {@link GetQuickStatus}, but first waits for a step in the peer region: the takeover that {@code planned} names, or the copy
+     * of {@code backupId} for a restore, which this request starts. The wait also ends if the step fails or times out.
+     */
+    @Wire(24)
+    record AwaitPeerStep(
+            @Wire(1) Attempt attempt,
+            @Wire(2) @Nullable PlannedCustody planned,
+            @Wire(3) @Nullable String backupId) implements GroupRequest<GroupReply.Status> {}
+
     /** With {@code planned}, it needs an answer from the peer, and both regions' custody must be as planned. */
     @Wire(8)
     record TakeOver(
