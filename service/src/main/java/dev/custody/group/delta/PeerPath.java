@@ -23,9 +23,10 @@ final class PeerPath {
 
     private int maxChunkBytes = IntakeCredit.MIN_PAYLOAD_BYTES;
 
-    private boolean isUnmeasuredOrSlow;
+    private boolean hasCredit;
     private long unacknowledgedBytes;
     private double latencyMillis;
+    private double compressionRatio = 1;
 
     PeerPath(Network link, String nodeName, long bytesPerStripe) {
         this.link = link;
@@ -43,13 +44,26 @@ final class PeerPath {
 
     /** Returns whether the node's last credit was for the smallest chunks. */
     boolean isUnmeasuredOrSlow() {
-        return isUnmeasuredOrSlow;
+        return hasCredit && maxChunkBytes == IntakeCredit.MIN_PAYLOAD_BYTES;
+    }
+
+    boolean hasCredit() {
+        return hasCredit;
     }
 
     void recordCredit(TrafficClass creditClass, ChunkCredit credit) {
         lastCredits.put(creditClass, credit.link());
         maxChunkBytes = credit.maxChunkBytes();
-        isUnmeasuredOrSlow = maxChunkBytes == IntakeCredit.MIN_PAYLOAD_BYTES;
+        hasCredit = true;
+    }
+
+    /** Returns that of the transfer with the last receipt. Most transfers send all their chunks before their own first one. */
+    double getCompressionRatio() {
+        return compressionRatio;
+    }
+
+    void setCompressionRatio(double newRatio) {
+        compressionRatio = newRatio;
     }
 
     long getAvailableBytes() {

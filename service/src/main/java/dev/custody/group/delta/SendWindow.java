@@ -28,6 +28,8 @@ final class SendWindow {
     /** The last chunk can exceed the window. */
     private static final int MIN_CHUNKS_PER_WINDOW = 4;
 
+    private static final int MAX_CHUNKS_PER_BURST = 8;
+
     /** A stripe is opened in advance only if the transfer can fill it for this many round trips. */
     private static final int MIN_STRIPE_ROUND_TRIP_COUNT = 4;
 
@@ -55,7 +57,9 @@ final class SendWindow {
     private long inheritedBytesPerSecond;
     private long progressMillis;
     private TrafficClass creditClass;
-    private ChunkCredit credit;
+
+    /** That of the last receipt in {@link #creditClass}. */
+    private @Nullable ChunkCredit ownCredit;
 
     SendWindow(EventLoop loop, FlowScheduler scheduler, PeerPath path, Precedence precedence) {
         this.loop = loop;
@@ -63,7 +67,6 @@ final class SendWindow {
         this.path = path;
         this.routes = new ChunkRoutes(loop, path.getStripes());
         this.creditClass = toCreditClass(precedence);
-        this.credit = path.getLastCredit(creditClass);
     }
 
     /** Starts at the rate that {@code previous} reached, if that was on the same path. */
@@ -85,13 +88,18 @@ final class SendWindow {
     void setPrecedence(Precedence precedence) {
         if (creditClass != toCreditClass(precedence)) {
             creditClass = toCreditClass(precedence);
-            credit = new ChunkCredit(path.getLastCredit(creditClass).link(), credit.maxChunkBytes());
+            ownCredit = null;
         }
     }
 
     void setCredit(ChunkCredit newCredit) {
-        credit = newCredit;
+        ownCredit = newCredit;
         path.recordCredit(creditClass, newCredit);
+    }
+
+    /** A transfer can wait long for its turn, while others bring newer credit. */
+    private ChunkCredit getCredit() {
+        return ownCredit == null ? path.getLastCredit(creditClass) : ownCredit;
     }
 
     private static TrafficClass toCreditClass(Precedence precedence) {
@@ -108,9 +116,14 @@ final class SendWindow {
         if (receivedBytes == 0 && creditClass != TrafficClass.MIRROR && path.isUnmeasuredOrSlow()) {
             return IntakeCredit.MIN_PAYLOAD_BYTES;
         }
+        ChunkCredit credit = getCredit();
+        // Small chunks are for followers that are slow or not yet measured. A full burst would be hundreds of them.
+        long burstBytes = creditClass == TrafficClass.MIRROR || !path.hasCredit()
+                ? credit.link().burstBytes()
+                : Math.min(credit.link().burstBytes(), (long) MAX_CHUNKS_PER_BURST * credit.maxChunkBytes());
         return Math.max(
                 IntakeCredit.MIN_PAYLOAD_BYTES,
-                credit.link().burstBytes() + getCurrentBytesPerSecond() * getWindowMillis() / 1000);
+                burstBytes + getCurrentBytesPerSecond() * getWindowMillis() / 1000);
     }
 
     ChunkRoutes getRoutes() {
@@ -156,14 +169,18 @@ final class SendWindow {
         return isStalled() ? 0 : unreceivedBytes - routes.countBytesOnSlowPaths();
     }
 
-    /** Opens the stripes that the transfer is about to need, and returns the size of its next chunk. */
+    /** Opens the stripes that the transfer is about to need, and returns the uncompressed size of its next chunk. */
     int prepareChunk(int maxBytes, long unsentBytes) {
         long inFlightBytes = Math.min(path.getExpectedInFlightBytes(), unsentBytes / MIN_STRIPE_ROUND_TRIP_COUNT);
+        double expectedRatio = receivedBytes == 0 ? path.getCompressionRatio() : compressionRatio;
+        long stripeBytes = routes.prepareChunk(inFlightBytes);
+        // A stripe limits link bytes. Using that to the full pays only on a fast link, where the chunks' CPU time counts.
+        long maxStripeChunkBytes = Math.max(stripeBytes, Math.min((long) (stripeBytes * expectedRatio), maxBytes / 2));
         long maxChunkBytes = Math.clamp(
-                (long) (computeMaxUnreceivedBytes() * compressionRatio) / MIN_CHUNKS_PER_WINDOW,
+                (long) (computeMaxUnreceivedBytes() * expectedRatio) / MIN_CHUNKS_PER_WINDOW,
                 IntakeCredit.MIN_PAYLOAD_BYTES,
-                credit.maxChunkBytes());
-        return (int) Math.min(Math.min(maxBytes, maxChunkBytes), routes.prepareChunk(inFlightBytes));
+                getCredit().maxChunkBytes());
+        return (int) Math.min(Math.min(maxBytes, maxChunkBytes), maxStripeChunkBytes);
     }
 
     void addChunk(SentChunk chunk) {
@@ -191,6 +208,7 @@ final class SendWindow {
                 1,
                 (double) uncompressedReceipts.getBytes(loop.getMonotonicMillis())
                         / Math.max(1, receipts.getBytes(loop.getMonotonicMillis())));
+        path.setCompressionRatio(compressionRatio);
         routes.recordReceipt(chunk.routeIndex(), chunk.chargedBytes());
         routes.getStripes(chunk.routeIndex())
                 .getSlowPathDetector()
@@ -250,7 +268,7 @@ final class SendWindow {
     /** A slow link with a queue for each connection shows only in the latency of large chunks, and must not limit a protected delta. */
     private long getWindowMillis() {
         LinkStatus link = scheduler.getLinkStatus();
-        long windowMillis = link.delayMillis() + credit.link().queueMillis();
+        long windowMillis = link.delayMillis() + getCredit().link().queueMillis();
         return creditClass == TrafficClass.MIRROR && link.chunkLatencyMillis() != Long.MAX_VALUE
                 ? Math.max(windowMillis, SlowPathDetector.MIN_SLOWDOWN_FACTOR * link.chunkLatencyMillis())
                 : windowMillis;

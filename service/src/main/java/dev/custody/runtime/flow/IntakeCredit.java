@@ -100,6 +100,11 @@ public final class IntakeCredit {
         long lastArrivalMillis = Long.MIN_VALUE;
         long grantCountSinceIdle;
 
+        /** The window that the fastest recent payload has proven alone, and when that arrived. */
+        long provenBytes;
+
+        long provenMillis;
+
         int getMaxPayloadBytes() {
             return (int) Math.max(MIN_PAYLOAD_BYTES, windowBytes / MIN_GRANT_COUNT);
         }
@@ -146,6 +151,19 @@ public final class IntakeCredit {
                         windowBytes, Math.min(estimateBytes, (long) (credit.byteCount * targetMillis / serviceMillis)));
             } else if (!wasIdle) {
                 windowBytes = Math.min(windowBytes, estimateBytes);
+            }
+            updateProvenBytes(credit.byteCount * TARGET_QUEUE_MILLIS / Math.max(1, latencyMillis), nowMillis);
+            windowBytes = Math.max(windowBytes, provenBytes);
+        }
+
+        /**
+         * Busy event loops delay most payloads as a queue would. A smaller window means smaller chunks, which make the loops
+         * busier still. A slow network delays every payload, so the fastest one tells the two apart.
+         */
+        private void updateProvenBytes(long sampleBytes, long nowMillis) {
+            if (sampleBytes >= provenBytes || nowMillis - provenMillis > MAX_SAMPLE_AGE_MILLIS) {
+                provenBytes = sampleBytes;
+                provenMillis = nowMillis;
             }
         }
     }

@@ -83,6 +83,18 @@ final class IntakeCreditTest {
     }
 
     @Test
+    void keepsLargePayloadsWhileBusyLoopsDelayMostOfThem() {
+        for (int index = 0; index < 1000; index++) {
+            fetchThroughBusyLoop();
+        }
+
+        for (int step = 0; step < 100; step++) {
+            scheduler.runFor(Duration.ofMillis(step == 0 ? 2_000 : 100));
+            assertThat(intake.getMaxPayloadBytes("n1")).isGreaterThan(4 * PAYLOAD_BYTES);
+        }
+    }
+
+    @Test
     void servesOneSourceWhileAnotherIsSilent() {
         for (int index = 0; index < 100; index++) {
             intake.requestCredit(loop, "n2", RESYNC, PAYLOAD_BYTES, () -> {});
@@ -111,6 +123,19 @@ final class IntakeCreditTest {
         credits.getFirst().releaseCredit();
         scheduler.runFor(Duration.ofSeconds(1));
         assertThat(grantedIndexes).hasSize(65);
+    }
+
+    /** The network takes 1 ms, and a loop adds up to 200 ms to four payloads of five. */
+    private void fetchThroughBusyLoop() {
+        var credit = new IntakeCredit.Credit[1];
+        credit[0] = intake.requestCredit(loop, "n1", RESYNC, PAYLOAD_BYTES, () -> {
+            int loopMillis = Math.max(0, scheduler.getRandom().nextInt(-50, 200));
+            scheduler.schedule(Duration.ofMillis(1 + loopMillis), () -> {
+                credit[0].recordArrival();
+                credit[0].releaseCredit();
+                fetchThroughBusyLoop();
+            });
+        });
     }
 
     private void startFlow(String sourceName, Flow flow) {
