@@ -10,9 +10,7 @@ import dev.custody.replication.ReplicationMessage.PayloadRequest;
 import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.storage.GroupLog;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +24,11 @@ final class PayloadFetcher {
     /** How long a failed delivery is avoided. */
     static final int FALLBACK_TICKS = 120;
 
-    /** A source that is alive, but sends no payload for this long, counts as failed. */
+    /** A source that is alive counts as failed after this long without a payload from any source, for all share this node's network. */
     static final int TIMEOUT_TICKS = 32;
+
+    /** The interval between a request's repetitions grows to this, because their replies share a slow path with the payloads. */
+    private static final int MAX_PROBE_TICKS = TIMEOUT_TICKS / 2;
 
     /** Each stripe costs a handshake, so only a transfer with many unlogged payloads uses several. */
     private static final int PAYLOAD_COUNT_PER_STRIPE = 8;
@@ -45,10 +46,10 @@ final class PayloadFetcher {
     private final GroupLog log;
     private final NodeId primaryNode;
     private final NavigableMap<Long, Fetch> fetchesBySequence = new TreeMap<>();
-    private final Map<String, Long> arrivalTicksBySource = new HashMap<>();
 
     private final List<Fetch> unconfirmedFetches = new ArrayList<>();
     private long minSequence;
+    private long arrivalTick;
     private Delivery fallback = Delivery.FROM_HOLDER;
     private long fallbackEndTick;
 
@@ -91,7 +92,7 @@ final class PayloadFetcher {
         if (blocks == null) {
             fetch.retryWithFallback();
         } else {
-            arrivalTicksBySource.put(fetch.sourceName, context.getTickCount());
+            arrivalTick = context.getTickCount();
             fetch.storeBlocks(blocks);
         }
     }
@@ -212,14 +213,14 @@ final class PayloadFetcher {
             if (request == null || tick - requestTick < LogSender.PROBE_TICKS) {
                 return;
             }
-            long progressTick = Math.max(grantTick, arrivalTicksBySource.getOrDefault(sourceName, 0L));
+            long progressTick = Math.max(grantTick, arrivalTick);
             if (tick - progressTick > TIMEOUT_TICKS) {
                 retryWithFallback();
             } else if (!sourceName.equals(primaryNode.name())
                     && !context.detector().isAvailable(sourceName)) {
                 releaseCredit();
                 startFetch(offer);
-            } else {
+            } else if (tick - requestTick >= Math.min((requestTick - grantTick) / 2, MAX_PROBE_TICKS)) {
                 requestTick = tick;
                 context.payloadServer().sendRequest(sourceName, request);
             }

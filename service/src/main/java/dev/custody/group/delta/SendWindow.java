@@ -122,8 +122,7 @@ final class SendWindow {
                 ? credit.link().burstBytes()
                 : Math.min(credit.link().burstBytes(), (long) MAX_CHUNKS_PER_BURST * credit.maxChunkBytes());
         return Math.max(
-                IntakeCredit.MIN_PAYLOAD_BYTES,
-                burstBytes + getCurrentBytesPerSecond() * getWindowMillis() / 1000);
+                IntakeCredit.MIN_PAYLOAD_BYTES, burstBytes + getCurrentBytesPerSecond() * getWindowMillis() / 1000);
     }
 
     ChunkRoutes getRoutes() {
@@ -174,7 +173,8 @@ final class SendWindow {
         long inFlightBytes = Math.min(path.getExpectedInFlightBytes(), unsentBytes / MIN_STRIPE_ROUND_TRIP_COUNT);
         double expectedRatio = receivedBytes == 0 ? path.getCompressionRatio() : compressionRatio;
         long stripeBytes = routes.prepareChunk(inFlightBytes);
-        // A stripe limits link bytes. Using that to the full pays only on a fast link, where the chunks' CPU time counts.
+        // A stripe limits link bytes. Using that to the full pays only on a fast link, where the chunks' CPU time
+        // counts.
         long maxStripeChunkBytes = Math.max(stripeBytes, Math.min((long) (stripeBytes * expectedRatio), maxBytes / 2));
         long maxChunkBytes = Math.clamp(
                 (long) (computeMaxUnreceivedBytes() * expectedRatio) / MIN_CHUNKS_PER_WINDOW,
