@@ -7,7 +7,8 @@ import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { sendRequest } from '../main/api/region-client.js';
 
-const CUSTODY_COMMAND = process.env.CUSTODY_COMMAND ?? fileURLToPath(new URL('../../../custody', import.meta.url));
+export const CUSTODY_COMMAND =
+  process.env.CUSTODY_COMMAND ?? fileURLToPath(new URL('../../../custody', import.meta.url));
 const WAIT_TIMEOUT_SECONDS = 90;
 const POLL_INTERVAL_MILLIS = 200;
 const MAX_OUTPUT_BYTES = 64 << 20;

@@ -26,15 +26,17 @@ export class NoQuorumError extends Error {
   }
 }
 
+/** A token, or a function that gives the one for a URL. @typedef {string | ((url: string) => Promise<string>)} TokenSource */
+
 /**
  * Sends one request to one node. It is a POST if it has a body.
- * @param {string} url @param {string} token @param {object} [body]
+ * @param {string} url @param {TokenSource} token @param {object} [body]
  * @returns {Promise<any>}
  */
 export async function sendRequest(url, token, body, { requiresQuorum = false, headers = {} } = {}) {
   const response = await fetch(url, {
     method: body ? 'POST' : 'GET',
-    headers: { ...headers, Authorization: `Bearer ${token}` },
+    headers: { ...headers, Authorization: `Bearer ${typeof token === 'string' ? token : await token(url)}` },
     body: JSON.stringify(body),
     cache: 'no-store',
     redirect: 'error',
@@ -71,7 +73,7 @@ export class RegionClient {
   #currentOrigin = null;
 
   /**
-   * @param {string} region @param {string[]} origins @param {string} token
+   * @param {string} region @param {string[]} origins @param {TokenSource} token
    * @param {Map<string, Schema<'RegionView'>>} regionViews by region, from its selected node; both clients share it
    */
   constructor(region, origins, token, regionViews) {

@@ -1,9 +1,10 @@
+import { readLoginToken, removeLogin } from './login.js';
 import { RegionClient, sendRequest } from './region-client.js';
 
 // Session storage belongs to one tab and, unlike a cookie, is never attached to a request by the browser.
 const STORAGE_KEY = 'tokens';
 
-/** @typedef {{token: string, peerToken: string}} Tokens An empty `peerToken` means that both regions accept `token`. */
+/** @typedef {{token: string, peerToken: string}} Tokens An empty `token` means single sign-on, and an empty `peerToken` the same as `token`. */
 
 /**
  * @typedef {object} Session
@@ -15,17 +16,15 @@ const STORAGE_KEY = 'tokens';
 
 /** @param {Tokens} tokens @returns {Promise<Session>} */
 export async function openSession(tokens) {
+  const token = tokens.token || readLoginToken;
   /** @type {[Schema<'CallerView'>, Schema<'RegionView'>]} */
-  const [caller, region] = await Promise.all([
-    sendRequest('/v1/caller', tokens.token),
-    sendRequest('/v1/region', tokens.token),
-  ]);
+  const [caller, region] = await Promise.all([sendRequest('/v1/caller', token), sendRequest('/v1/region', token)]);
   const origins = new Set([location.origin, ...region.api_addresses.map(formatOrigin)]);
   const regionViews = new Map([[region.name, region]]);
-  const clients = [new RegionClient(region.name, [...origins], tokens.token, regionViews)];
+  const clients = [new RegionClient(region.name, [...origins], token, regionViews)];
   if (region.peer_region !== null) {
     const peerOrigins = region.peer_api_addresses.map(formatOrigin);
-    clients.push(new RegionClient(region.peer_region, peerOrigins, tokens.peerToken || tokens.token, regionViews));
+    clients.push(new RegionClient(region.peer_region, peerOrigins, tokens.peerToken || token, regionViews));
   }
   clients.sort((left, right) => (left.region < right.region ? -1 : 1));
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify(tokens));
@@ -35,6 +34,7 @@ export async function openSession(tokens) {
 /** Keeps the choices of survivor, because replacing a token needs a sign-out. */
 export function closeSession() {
   sessionStorage.removeItem(STORAGE_KEY);
+  removeLogin();
   location.reload();
 }
 

@@ -19,6 +19,7 @@ import dev.custody.group.rpc.GroupClient;
 import dev.custody.security.AccessTokens;
 import dev.custody.security.Caller;
 import dev.custody.security.GroupPatterns;
+import dev.custody.security.LoginException;
 import dev.custody.security.Role;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -76,6 +77,7 @@ public final class ApiServer implements AutoCloseable {
         GroupCalls calls = new GroupCalls(groupClient);
         GroupFinder finder = new GroupFinder(region, calls);
         routes.addAll(new MonitoringRoutes(monitor).listRoutes());
+        routes.addAll(new LoginRoutes(settings.tokens()).listRoutes());
         routes.add(Route.createRawGet("/v1/openapi.yaml", Role.VIEWER, ApiServer::serveOpenApi));
         routes.add(Route.createGet("/v1/caller", ApiServer::describeCaller).allowWhileStarting());
         routes.add(Route.createGet(
@@ -174,10 +176,9 @@ public final class ApiServer implements AutoCloseable {
         }
     }
 
-    private void checkAccess(Role requiredRole, Context context) {
+    private void checkAccess(Role requiredRole, Context context) throws LoginException {
         Caller caller = settings.tokens().findCaller(context.header("Authorization"));
         if (caller == null) {
-            context.header("WWW-Authenticate", "Bearer");
             throw new ApiException(
                     ApiError.Code.UNAUTHORIZED,
                     "missing, wrong or expired token; send one that the node's tokens_file lists as \"Authorization: Bearer TOKEN\"");
@@ -222,12 +223,16 @@ public final class ApiServer implements AutoCloseable {
             LOG.error("{} {} failed", context.method(), context.path(), exception);
             message = "internal error; the node's log has the details: " + exception;
         }
+        if (code == ApiError.Code.UNAUTHORIZED) {
+            context.header("WWW-Authenticate", "Bearer");
+        }
         context.status(code.getHttpStatus()).json(new ApiError(code, ApiError.abbreviateMessage(message)));
     }
 
     static ApiError.Code classifyError(Exception exception) {
         return switch (exception) {
             case ApiException failure -> failure.getCode();
+            case LoginException _ -> ApiError.Code.UNAUTHORIZED;
             case RequestIdConflictException _ -> ApiError.Code.REQUEST_ID_CONFLICT;
             case RegionException failure ->
                 switch (failure.getKind()) {

@@ -34,6 +34,11 @@ record Route(
         return new Route(HandlerType.GET, path, Set.of(), null, null, true, handler);
     }
 
+    /** A POST that anyone may send at any time. It must change nothing. */
+    static Route createPublicPost(String path, Handler handler) {
+        return new Route(HandlerType.POST, path, Set.of(), null, null, true, handler);
+    }
+
     /** A GET that writes its own response. */
     static Route createRawGet(String path, Role role, Handler handler, String... queryParameters) {
         return new Route(HandlerType.GET, path, Set.of(queryParameters), role, null, false, handler);

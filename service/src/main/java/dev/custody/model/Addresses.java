@@ -1,5 +1,6 @@
 package dev.custody.model;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -41,6 +42,16 @@ public final class Addresses {
             return valid ? InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort()) : null;
         } catch (URISyntaxException _) {
             return null;
+        }
+    }
+
+    /** Resolves no name, so it accepts only {@code localhost} and literal addresses. */
+    public static boolean isLoopbackHost(String host) {
+        try {
+            return host.equalsIgnoreCase("localhost")
+                    || InetAddress.ofLiteral(host).isLoopbackAddress();
+        } catch (IllegalArgumentException _) {
+            return false;
         }
     }
 }

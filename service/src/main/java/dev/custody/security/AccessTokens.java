@@ -1,6 +1,9 @@
 package dev.custody.security;
 
+import com.nimbusds.jwt.JWTParser;
+import dev.custody.config.InvalidFileException;
 import java.nio.file.Path;
+import java.text.ParseException;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -11,6 +14,7 @@ public final class AccessTokens {
     private static final String SCHEME = "Bearer ";
 
     private final Supplier<TokenFile> source;
+    private @Nullable OidcProvider provider;
 
     public AccessTokens(Supplier<TokenFile> source) {
         this.source = source;
@@ -21,14 +25,45 @@ public final class AccessTokens {
         return new AccessTokens(reloader.watchFile(file, TokenFile::load));
     }
 
-    /** Returns null unless the {@code Authorization} header holds a listed token that has not expired. */
-    public @Nullable Caller findCaller(@Nullable String authorization) {
+    /** Throws unless single sign-on is configured. */
+    public synchronized OidcProvider getProvider() throws LoginException {
+        OidcSettings settings = source.get().oidc();
+        if (settings == null) {
+            throw new LoginException("single sign-on is not configured: the node's tokens_file has no key oidc");
+        }
+        if (provider == null || !provider.getSettings().equals(settings)) {
+            try {
+                provider = new OidcProvider(settings);
+            } catch (InvalidFileException exception) {
+                throw new LoginException("oidc.ca_file is invalid: " + exception.getMessage());
+            }
+        }
+        return provider;
+    }
+
+    /**
+     * Returns null unless the {@code Authorization} header holds a listed token that has not expired, or an ID token. Only the latter
+     * depends on the identity provider.
+     */
+    public @Nullable Caller findCaller(@Nullable String authorization) throws LoginException {
         if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             return null;
         }
+        String token = authorization.substring(SCHEME.length()).strip();
+        Caller listed = findListedCaller(token);
+        if (listed != null || source.get().oidc() == null) {
+            return listed;
+        }
+        try {
+            return getProvider().verifyCaller(JWTParser.parse(token));
+        } catch (ParseException _) {
+            return null;
+        }
+    }
+
+    private @Nullable Caller findListedCaller(String token) {
         // Only digests are compared, so the time taken reveals nothing about a token.
-        String digest =
-                TokenFile.digestToken(authorization.substring(SCHEME.length()).strip());
+        String digest = TokenFile.digestToken(token);
         return source.get().tokens().stream()
                 .filter(entry -> entry.sha256().equals(digest) && !entry.isExpired(Instant.now()))
                 .map(entry -> new Caller(

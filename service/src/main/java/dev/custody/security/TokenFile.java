@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A node's {@code tokens_file}. It holds only digests, so it is not a secret. */
-public record TokenFile(List<Entry> tokens) {
+public record TokenFile(List<Entry> tokens, @Nullable OidcSettings oidc) {
     private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
 
     /**

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Generates tokens, and lists their digests in a {@link TokenFile}. */
 public final class TokenIssuer {
@@ -21,6 +22,7 @@ public final class TokenIssuer {
     private static final int TOKEN_BYTES = 32;
 
     private final Path listFile;
+    private final @Nullable OidcSettings oidc;
     private final List<TokenFile.Entry> entries = new ArrayList<>();
     private final List<TokenFile.Entry> newEntries = new ArrayList<>();
     private final List<String> newTokens = new ArrayList<>();
@@ -28,9 +30,9 @@ public final class TokenIssuer {
     /** Reads {@code listFile} if it exists. */
     public TokenIssuer(Path listFile) {
         this.listFile = listFile;
-        if (Files.exists(listFile)) {
-            entries.addAll(TokenFile.load(listFile).tokens());
-        }
+        TokenFile content = Files.exists(listFile) ? TokenFile.load(listFile) : new TokenFile(List.of(), null);
+        entries.addAll(content.tokens());
+        oidc = content.oidc();
     }
 
     /** Generates a token in memory, unless one with that name is listed. */
@@ -59,7 +61,7 @@ public final class TokenIssuer {
             TextFiles.replaceFile(files.getLast(), (newTokens.get(index) + "\n").getBytes(StandardCharsets.UTF_8));
         }
         if (!files.isEmpty()) {
-            YamlFiles.write(listFile, new TokenFile(entries));
+            YamlFiles.write(listFile, new TokenFile(entries, oidc));
             files.add(listFile);
         }
         return files;

@@ -78,6 +78,29 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/CallerView'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/login:
+    post:
+      operationId: startLogin
+      summary: Start a single sign-on at the identity provider
+      security: []
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/DeviceLogin'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/login/token:
+    post:
+      operationId: requestLoginTokens
+      summary: Poll a single sign-on, or renew its token
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/LoginTokenRequest'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/LoginTokens'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/change-count:
     get:
       operationId: getChangeCount
@@ -691,6 +714,26 @@ components:
       type: object
       properties:
         change_count: {type: integer}
+    DeviceLogin:
+      type: object
+      properties:
+        verification_uri: {type: string, description: Where the user confirms user_code}
+        user_code: {type: string}
+        device_code: {type: string}
+        interval_seconds: {type: integer, description: The pause before each poll}
+    LoginTokenRequest:
+      type: object
+      description: Exactly one key
+      properties:
+        device_code: {type: [string, 'null']}
+        refresh_token: {type: [string, 'null']}
+    LoginTokens:
+      type: object
+      properties:
+        token: {type: [string, 'null'], description: 'The bearer token, or null until the user has confirmed'}
+        refresh_token: {type: [string, 'null']}
+        lifetime_seconds: {type: integer}
+        slow_down_seconds: {type: integer, description: Add it to the pause between polls}
     CallerView:
       type: object
       properties:

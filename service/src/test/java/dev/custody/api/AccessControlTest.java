@@ -23,7 +23,7 @@ class AccessControlTest {
         assertThat(api.server.listRoutes())
                 .filteredOn(route -> route.role() == null)
                 .extracting(Route::path)
-                .containsExactlyInAnyOrder("/v1/health", "/v1/ready");
+                .containsExactlyInAnyOrder("/v1/health", "/v1/ready", "/v1/login", "/v1/login/token");
     }
 
     /** A route that changes anything must not be added here: create it with {@link Route#createChange}. */
@@ -33,6 +33,8 @@ class AccessControlTest {
                 .filteredOn(route -> !route.method().equals(HandlerType.GET) && route.auditAction() == null)
                 .extracting(Route::path)
                 .containsExactlyInAnyOrder(
+                        "/v1/login",
+                        "/v1/login/token",
                         "/v1/groups/query",
                         "/v1/backups/query",
                         "/v1/groups/{name}/pins",

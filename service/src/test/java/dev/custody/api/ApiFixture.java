@@ -32,18 +32,20 @@ final class ApiFixture implements AutoCloseable {
     static final String VIEWER_TOKEN = "viewer-token";
     static final String LIMITED_TOKEN = "limited-token";
     static final String EXPIRED_TOKEN = "expired-token";
-    private static final TokenFile TOKENS = new TokenFile(List.of(
-            new TokenFile.Entry(
-                    "alice", Role.OPERATOR, TokenFile.digestToken(TOKEN), "2999-01-01T00:00:00+01:00", null),
-            new TokenFile.Entry("dashboard", Role.VIEWER, TokenFile.digestToken(VIEWER_TOKEN), null, null),
-            new TokenFile.Entry(
-                    "web-team",
-                    Role.OPERATOR,
-                    TokenFile.digestToken(LIMITED_TOKEN),
-                    null,
-                    new GroupPatterns(List.of("web-*", "shop"))),
-            new TokenFile.Entry(
-                    "bob", Role.OPERATOR, TokenFile.digestToken(EXPIRED_TOKEN), "2020-01-01T00:00:00Z", null)));
+    private static final TokenFile TOKENS = new TokenFile(
+            List.of(
+                    new TokenFile.Entry(
+                            "alice", Role.OPERATOR, TokenFile.digestToken(TOKEN), "2999-01-01T00:00:00+01:00", null),
+                    new TokenFile.Entry("dashboard", Role.VIEWER, TokenFile.digestToken(VIEWER_TOKEN), null, null),
+                    new TokenFile.Entry(
+                            "web-team",
+                            Role.OPERATOR,
+                            TokenFile.digestToken(LIMITED_TOKEN),
+                            null,
+                            new GroupPatterns(List.of("web-*", "shop"))),
+                    new TokenFile.Entry(
+                            "bob", Role.OPERATOR, TokenFile.digestToken(EXPIRED_TOKEN), "2020-01-01T00:00:00Z", null)),
+            null);
 
     final FakeRegion region = new FakeRegion();
     final InMemoryJobStore jobStore = new InMemoryJobStore();

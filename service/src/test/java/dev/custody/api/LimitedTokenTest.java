@@ -78,6 +78,7 @@ class LimitedTokenTest {
     void everyRouteOmitsOrForbidsAnotherTeamsGroup() {
         // Reads go first, because the audit trail shows the token its own forbidden changes.
         assertThat(api.server.listRoutes().stream()
+                        .filter(route -> !route.path().startsWith("/v1/login"))
                         .sorted(Comparator.comparing(route -> route.method().name())))
                 .allSatisfy(route -> {
                     String method = route.method().name();

@@ -26,7 +26,7 @@ class AccessTokensTest {
     Path directory;
 
     @Test
-    void followsValidChangesOfTheFile() throws IOException {
+    void followsValidChangesOfTheFile() throws Exception {
         AccessTokens tokens = AccessTokens.load(writeFile("\uFEFFtokens:\r\n\r\n- " + ENTRY + "\r\n"), reloader);
         assertThat(tokens.findCaller("Bearer abc")).isEqualTo(new Caller("alice", Role.OPERATOR, GroupPatterns.ALL));
         assertThat(tokens.findCaller("Bearer " + DIGEST)).isNull();

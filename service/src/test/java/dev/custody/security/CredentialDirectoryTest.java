@@ -35,7 +35,7 @@ class CredentialDirectoryTest {
     }
 
     @Test
-    void writesOnlyOwnerReadableFilesAndNoTokenInTheList() throws IOException {
+    void writesOnlyOwnerReadableFilesAndNoTokenInTheList() throws Exception {
         try (Stream<Path> files = Files.walk(directory.path()).filter(Files::isRegularFile)) {
             assertThat(files)
                     .hasSize(13)
@@ -55,7 +55,7 @@ class CredentialDirectoryTest {
     }
 
     @Test
-    void repeatedCreationKeepsTheCaTheKeysAndTheTokens() throws IOException {
+    void repeatedCreationKeepsTheCaTheKeysAndTheTokens() throws Exception {
         X509Certificate before = readClientCertificate();
         String token = readToken();
 
@@ -98,7 +98,7 @@ class CredentialDirectoryTest {
     }
 
     @Test
-    void refusesAnIssuerThatIsNoCa() throws IOException {
+    void refusesAnIssuerThatIsNoCa() throws Exception {
         Path client = directory.getNbdClientDirectory("hv1");
         String authorities = Files.readString(directory.getAuthoritiesFile());
 

@@ -64,7 +64,7 @@ public final class ApiClient {
     private final PairingCheck pairingCheck;
 
     public ApiClient(String regionName, List<URI> endpointUrls, String token) {
-        this(regionName, endpointUrls, new RegionAccess(token, null, null, null));
+        this(regionName, endpointUrls, new RegionAccess(RegionAccess.wrapToken(token), null, null, null));
     }
 
     public ApiClient(String regionName, List<URI> endpointUrls, RegionAccess access) {
@@ -87,6 +87,16 @@ public final class ApiClient {
                 endpointUrls.stream().map(url -> new NodeEndpoint(url, access)).toList(),
                 pairingCheck,
                 commandDeadline);
+    }
+
+    public @Nullable LoginFile findLoginFile() {
+        return access.tokens() instanceof LoginFile file ? file : null;
+    }
+
+    /** For the routes of single sign-on, which a node serves without a quorum. A null {@code body} sends a GET. */
+    public <T> T callOnAnyStartedNode(String path, @Nullable Object body, Class<T> responseType) {
+        return endpoints.runOnNodesInTurn(
+                endpoint -> endpoint.sendRequest(path, body, responseType, Duration.ofSeconds(15)));
     }
 
     public String getRegionName() {

@@ -6,11 +6,12 @@ import dev.custody.config.Tokens;
 import dev.custody.model.Addresses;
 import dev.custody.model.Names;
 import dev.custody.security.SslContexts;
-import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +28,11 @@ public record ClientConfiguration(Map<String, Region> regions) {
     }
 
     /**
-     * How to reach one region. Exactly one of {@code token} and {@code tokenFile} is set.
+     * How to reach one region. Exactly one of {@code token}, {@code tokenFile} and {@code loginFile} is set.
      *
      * @param endpoints the API URLs of its nodes, such as {@code http://127.0.0.1:41001}
      * @param tokenFile like the other paths, it starts at the configuration file's directory if it is relative
+     * @param loginFile where {@code custody login} stores its tokens
      * @param caFile the CAs to trust for HTTPS, instead of the JDK's
      * @param nbdTlsDirectory an NBD client's credentials, for the commands that open disks
      */
@@ -38,6 +40,7 @@ public record ClientConfiguration(Map<String, Region> regions) {
             List<URI> endpoints,
             @Nullable String token,
             @Nullable String tokenFile,
+            @Nullable Path loginFile,
             @Nullable Path caFile,
             @Nullable Path nbdTlsDirectory) {
 
@@ -46,14 +49,18 @@ public record ClientConfiguration(Map<String, Region> regions) {
                 throw new IllegalArgumentException("endpoints must list at least one URL");
             }
             endpoints.forEach(Region::checkEndpoint);
-            if ((token == null) == (tokenFile == null) || "".equals(tokenFile)) {
-                throw new IllegalArgumentException("a region needs a value for exactly one of token and token_file");
+            if (Stream.of(token, tokenFile, loginFile).filter(Objects::nonNull).count() != 1 || "".equals(tokenFile)) {
+                throw new IllegalArgumentException(
+                        "a region needs a value for exactly one of token, token_file and login_file");
             }
         }
 
         RegionAccess readAccess(Path configurationFile, @Nullable String requestId) {
             return new RegionAccess(
-                    readToken(configurationFile),
+                    loginFile == null
+                            ? RegionAccess.wrapToken(readToken(configurationFile))
+                            : new LoginFile(
+                                    configurationFile.resolveSibling(loginFile).normalize()),
                     caFile == null
                             ? null
                             : SslContexts.createForHttpsClient(configurationFile.resolveSibling(caFile))
@@ -82,18 +89,9 @@ public record ClientConfiguration(Map<String, Region> regions) {
                 throw new IllegalArgumentException(
                         "endpoint \"%s\" is not a URL such as http://127.0.0.1:41001".formatted(endpoint));
             }
-            if ("http".equalsIgnoreCase(endpoint.getScheme()) && !isLoopback(endpoint.getHost())) {
+            if ("http".equalsIgnoreCase(endpoint.getScheme()) && !Addresses.isLoopbackHost(endpoint.getHost())) {
                 throw new IllegalArgumentException(
                         "endpoint \"%s\" would send the token unencrypted; use https://".formatted(endpoint));
-            }
-        }
-
-        private static boolean isLoopback(String host) {
-            try {
-                return host.equalsIgnoreCase("localhost")
-                        || InetAddress.ofLiteral(host).isLoopbackAddress();
-            } catch (IllegalArgumentException _) {
-                return false;
             }
         }
     }

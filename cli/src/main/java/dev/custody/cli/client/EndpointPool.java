@@ -211,7 +211,8 @@ final class EndpointPool {
                 if (exception.getCause() instanceof IOException failure) {
                     throw failure;
                 } else if (exception.getCause() instanceof ApiException failure
-                        && failure.getCode() == ApiError.Code.UNAUTHORIZED) {
+                        && failure.getCode() == ApiError.Code.UNAUTHORIZED
+                        && !endpoint.usesSingleSignOn()) {
                     throw new ApiException(
                             failure.getCode(),
                             "%s rejected the token of region %s; check the client configuration"

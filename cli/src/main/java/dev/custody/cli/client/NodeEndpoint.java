@@ -34,6 +34,7 @@ final class NodeEndpoint {
     }
 
     private static final String READY_PATH = "/v1/ready";
+    private static final String LOGIN_PATH = "/v1/login";
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration IDENTITY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -61,6 +62,10 @@ final class NodeEndpoint {
     @Nullable
     String findCacheAgeSeconds() {
         return cacheAgeSeconds;
+    }
+
+    boolean usesSingleSignOn() {
+        return access.tokens() instanceof LoginFile;
     }
 
     Health probeHealth() {
@@ -113,7 +118,10 @@ final class NodeEndpoint {
         if (connection instanceof HttpsURLConnection https && access.httpsSockets() != null) {
             https.setSSLSocketFactory(access.httpsSockets());
         }
-        connection.setRequestProperty("Authorization", "Bearer " + access.token());
+        if (!path.equals(READY_PATH) && !path.startsWith(LOGIN_PATH)) {
+            connection.setRequestProperty(
+                    "Authorization", "Bearer " + access.tokens().getToken(this));
+        }
         if (access.requestId() != null) {
             connection.setRequestProperty("X-Request-Id", access.requestId());
         }

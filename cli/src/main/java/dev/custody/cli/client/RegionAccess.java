@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param requestId sent with every request, for the audit trail
  */
 public record RegionAccess(
-        String token,
+        TokenSource tokens,
         @Nullable SSLSocketFactory httpsSockets,
         @Nullable Path nbdTlsDirectory,
         @Nullable String requestId) {
+    /** Gives the token for a request to {@code endpoint}, which may first renew it. */
+    interface TokenSource {
+        String getToken(NodeEndpoint endpoint) throws IOException;
+    }
+
+    static TokenSource wrapToken(String token) {
+        return _ -> token;
+    }
+
     @Override
     public String toString() {
         return "RegionAccess[token omitted]";

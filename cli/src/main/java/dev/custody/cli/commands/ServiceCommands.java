@@ -18,6 +18,7 @@ public final class ServiceCommands implements CommandProvider {
                 FailoverCommand.class,
                 GroupCommands.class,
                 JobCommands.class,
+                LoginCommand.class,
                 MirrorCommands.class,
                 NodeCommands.class,
                 RegionCommands.class,

@@ -133,6 +133,7 @@ public final class DeploymentGenerator {
                             endpoints,
                             null,
                             relative.getTokenFile(OPERATOR_NAME).toString(),
+                            null,
                             relative.getAuthoritiesFile(),
                             relative.getNbdClientDirectory(OPERATOR_NAME)));
         }

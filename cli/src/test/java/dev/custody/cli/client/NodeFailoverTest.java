@@ -74,7 +74,7 @@ class NodeFailoverTest {
         var expiredClient = new ApiClient(
                 "north",
                 List.of(firstNode.getUrl()),
-                new RegionAccess(FakeNode.TOKEN, null, null, null),
+                new RegionAccess(RegionAccess.wrapToken(FakeNode.TOKEN), null, null, null),
                 new Deadline(Duration.ofMinutes(-1)),
                 new PairingCheck());
 

@@ -119,6 +119,7 @@ final class ClusterProvisioner {
                 endpoints,
                 null,
                 layout.getTokenFile().toString(),
+                null,
                 selectForTls(credentials.getAuthoritiesFile()),
                 selectForTls(credentials.getNbdClientDirectory(CLIENT_NAME)));
     }

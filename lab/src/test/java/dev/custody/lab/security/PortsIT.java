@@ -210,7 +210,7 @@ class PortsIT {
                 new ArrayList<>(TokenFile.load(credentials.getTokenListFile()).tokens());
         entries.add(new TokenFile.Entry(
                 "old", Role.OPERATOR, TokenFile.digestToken(EXPIRED_TOKEN), "2020-01-01T00:00Z", null));
-        YamlFiles.write(credentials.getTokenListFile(), new TokenFile(entries));
+        YamlFiles.write(credentials.getTokenListFile(), new TokenFile(entries, null));
         cluster.runCustody("credentials", "create", "--viewer=dashboard").assertSuccess();
         return Tokens.readToken(credentials.getTokenFile("dashboard"));
     }

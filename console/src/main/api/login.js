@@ -1,0 +1,68 @@
+// Single sign-on. The nodes relay each step to the identity provider.
+import { ApiError, sendRequest } from './region-client.js';
+
+const STORAGE_KEY = 'login';
+const RETRY_DELAY_MILLIS = 10_000;
+
+/** @typedef {{token: string, refreshToken: string | null, renewalTimeMillis: number}} Login */
+
+/** A provider may revoke a login whose refresh token is used twice. @type {Promise<void> | null} */
+let renewal = null;
+
+/** Returns once the user has confirmed the code that `showCode` receives. @param {(login: Schema<'DeviceLogin'>) => void} showCode */
+export async function runLogin(showCode) {
+  /** @type {Schema<'DeviceLogin'>} */
+  const login = await sendRequest('/v1/login', '', {});
+  showCode(login);
+  for (let intervalSeconds = login.interval_seconds; ;) {
+    await new Promise((resolve) => setTimeout(resolve, intervalSeconds * 1000));
+    /** @type {Schema<'LoginTokens'>} */
+    const tokens = await sendRequest('/v1/login/token', '', { device_code: login.device_code });
+    if (tokens.token !== null) {
+      return storeTokens(tokens);
+    }
+    intervalSeconds += tokens.slow_down_seconds;
+  }
+}
+
+/** Returns the ID token for a request to `url`, whose node renews it if it is old. @param {string} url */
+export async function readLoginToken(url) {
+  const login = readLogin();
+  if (login?.refreshToken && Date.now() >= login.renewalTimeMillis) {
+    renewal ??= renewLogin(login, url).finally(() => (renewal = null));
+    await renewal;
+  }
+  return readLogin()?.token ?? '';
+}
+
+export function removeLogin() {
+  sessionStorage.removeItem(STORAGE_KEY);
+}
+
+/** After a failure, the present token serves until a node says that it has expired. @param {Login} login @param {string} url */
+async function renewLogin(login, url) {
+  const tokenUrl = new URL('/v1/login/token', new URL(url, location.href)).href;
+  try {
+    storeTokens(await sendRequest(tokenUrl, '', { refresh_token: login.refreshToken }));
+  } catch (error) {
+    // After a network error, the next request tries its own node.
+    if (error instanceof ApiError) {
+      writeLogin({ ...login, renewalTimeMillis: Date.now() + RETRY_DELAY_MILLIS });
+    }
+  }
+}
+
+/** @param {Schema<'LoginTokens'>} tokens */
+function storeTokens({ token, refresh_token: refreshToken, lifetime_seconds: lifetimeSeconds }) {
+  writeLogin({ token: token ?? '', refreshToken, renewalTimeMillis: Date.now() + lifetimeSeconds * 500 });
+}
+
+/** @returns {Login | null} */
+function readLogin() {
+  return JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? 'null');
+}
+
+/** @param {Login} login */
+function writeLogin(login) {
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(login));
+}

@@ -1,0 +1,7 @@
+package dev.custody.model;
+
+import org.jspecify.annotations.Nullable;
+
+/** The result of a single sign-on. {@code token} is null until the user has confirmed. The client then adds {@code slowDownSeconds} to its interval. */
+public record LoginTokens(
+        @Nullable String token, @Nullable String refreshToken, long lifetimeSeconds, int slowDownSeconds) {}

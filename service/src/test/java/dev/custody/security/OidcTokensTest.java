@@ -1,0 +1,153 @@
+package dev.custody.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class OidcTokensTest {
+    private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+    private final HttpServer provider =
+            HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    private final String issuer = "http://127.0.0.1:" + provider.getAddress().getPort();
+    private final List<OidcSettings.Grant> grants = List.of(
+            new OidcSettings.Grant("staff", Role.VIEWER, null),
+            new OidcSettings.Grant("erp", Role.OPERATOR, new GroupPatterns(List.of("erp-*"))),
+            new OidcSettings.Grant("web", Role.OPERATOR, new GroupPatterns(List.of("web-*"))));
+    private final TokenFile file = new TokenFile(
+            List.of(new TokenFile.Entry("static", Role.OPERATOR, TokenFile.digestToken("abc"), null, null)),
+            new OidcSettings(URI.create(issuer), "custody", null, null, null, null, grants));
+    private final AccessTokens tokens = new AccessTokens(() -> file);
+
+    OidcTokensTest() throws IOException, JOSEException {
+        serveJson("/.well-known/openid-configuration", """
+                {"issuer": "%1$s", "jwks_uri": "%1$s/keys", "subject_types_supported": ["public"]}
+                """.formatted(issuer));
+        serveJson("/keys", new JWKSet(key).toString());
+        provider.start();
+    }
+
+    @AfterEach
+    void stopProvider() {
+        provider.stop(0);
+    }
+
+    @Test
+    void givesTheHighestRoleOnlyForTheGroupsOfThatRole() throws Exception {
+        assertThat(findCaller(signClaims(createClaims())))
+                .isEqualTo(new Caller("sso:alice", Role.VIEWER, GroupPatterns.ALL));
+        assertThat(findCaller(signClaims(createClaims().claim("groups", List.of("staff", "web", "erp")))))
+                .isEqualTo(new Caller("sso:alice", Role.OPERATOR, new GroupPatterns(List.of("erp-*", "web-*"))));
+    }
+
+    @Test
+    void refusesWrongClaims() throws Exception {
+        for (JWTClaimsSet.Builder claims : List.of(
+                createClaims().issuer("https://other.example"),
+                createClaims().audience("other"),
+                createClaims().claim("exp", Instant.now().getEpochSecond() - 120),
+                createClaims().claim("exp", null),
+                createClaims().claim("groups", List.of("other", 1)),
+                createClaims().claim("groups", null),
+                createClaims().claim("preferred_username", "a\nb"),
+                createClaims().claim("preferred_username", null))) {
+            String token = signClaims(claims);
+            assertThatThrownBy(() -> findCaller(token), "%s", claims.build()).isInstanceOf(LoginException.class);
+        }
+    }
+
+    @Test
+    void refusesWrongSignatures() throws Exception {
+        for (String token : List.of(
+                new PlainJWT(createClaims().build()).serialize(),
+                signClaims(
+                        createClaims(),
+                        JWSAlgorithm.ES256,
+                        new ECDSASigner(new ECKeyGenerator(Curve.P_256).generate())),
+                signClaims(
+                        createClaims(),
+                        JWSAlgorithm.HS256,
+                        new MACSigner(key.toPublicJWK().toString())))) {
+            assertThatThrownBy(() -> findCaller(token)).hasMessageContaining("not accepted");
+        }
+        assertThat(findCaller("a.b.c")).isNull();
+    }
+
+    @Test
+    void acceptsStaticTokensAndKnownKeysWhileTheProviderIsDown() throws Exception {
+        String token = signClaims(createClaims());
+        assertThat(findCaller(token)).isNotNull();
+
+        provider.stop(0);
+
+        assertThat(findCaller(token)).isNotNull();
+        var restarted = new AccessTokens(() -> file);
+        assertThatThrownBy(() -> restarted.findCaller("Bearer " + token)).hasMessageContaining("use a static token");
+        assertThat(restarted.findCaller("Bearer abc").name()).isEqualTo("static");
+    }
+
+    @Test
+    void refusesAProviderWithoutTls() {
+        assertThatThrownBy(() ->
+                        new OidcSettings(URI.create("http://sso.example"), "custody", null, null, null, null, grants))
+                .hasMessageContaining("https://");
+    }
+
+    private Caller findCaller(String token) throws LoginException {
+        return tokens.findCaller("Bearer " + token);
+    }
+
+    private JWTClaimsSet.Builder createClaims() {
+        return new JWTClaimsSet.Builder()
+                .issuer(issuer)
+                .subject("1")
+                .audience("custody")
+                .claim("iat", Instant.now().getEpochSecond() - 200)
+                .claim("exp", Instant.now().getEpochSecond() + 600)
+                .claim("preferred_username", "alice")
+                .claim("groups", "staff");
+    }
+
+    private String signClaims(JWTClaimsSet.Builder claims) throws JOSEException {
+        return signClaims(claims, JWSAlgorithm.ES256, new ECDSASigner(key));
+    }
+
+    private static String signClaims(JWTClaimsSet.Builder claims, JWSAlgorithm algorithm, JWSSigner signer)
+            throws JOSEException {
+        var token = new SignedJWT(new JWSHeader(algorithm), claims.build());
+        token.sign(signer);
+        return token.serialize();
+    }
+
+    private void serveJson(String path, String json) {
+        provider.createContext(path, exchange -> {
+            exchange.getResponseHeaders().add("Content-Type", "application/json");
+            exchange.sendResponseHeaders(200, 0);
+            try (var body = exchange.getResponseBody()) {
+                body.write(json.getBytes(UTF_8));
+            }
+        });
+    }
+}
