@@ -1,3 +1,4 @@
+import assert from 'node:assert/strict';
 import { saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
@@ -38,6 +39,25 @@ testPage('declares and cancels a handover', 'groups?id=billing', async (page) =>
   await submitChange(page, 'Cancel handover');
 
   await waitForText(page, 'Handover to north-2 cancelled');
+});
+
+testPage('names a failed dependency, and overrides it', 'groups?id=web', async (page) => {
+  const brokenServer = { ...server, disks: [] };
+  const storage = { name: 'storage', disks: server.disks };
+  // The order-entry server exits if it has no disk, so the apply fails after it has created the groups.
+  await assert.rejects(
+    cluster.createGroups([
+      { name: 'directory', servers: [brokenServer, storage] },
+      { name: 'web', start_after: ['directory'], servers: [server] },
+    ]),
+  );
+  await waitForText(page, 'Server db is blocked by a dependency on north-3:');
+  await waitForText(page, 'start_after directory: server db on north-3: crashed');
+
+  await page.getByRole('button', { name: 'Start anyway…' }).click();
+  await page.getByRole('dialog').getByRole('button', { name: 'Start servers' }).click();
+
+  await page.getByRole('row', { name: /order-entry north-3 Running/ }).waitFor();
 });
 
 /** @param {import('playwright-core').Page} page @param {string} label @param {string} [node] */

@@ -48,7 +48,7 @@ groups:
 
       # The window bridges the short runs of a server that keeps crashing. It also prolongs an outage by its length.
       - alert: CustodyServersNotRunning
-        expr: max_over_time(sum by (region) (custody_not_running_servers{state!="pending"})[1m:15s]) > 0
+        expr: max_over_time(sum by (region) (custody_not_running_servers{state!~"pending|waiting"})[1m:15s]) > 0
         for: 3m
         labels: {severity: critical}
         annotations:

@@ -20,6 +20,7 @@ import { ResultTable } from './job-tables.js';
  * @property {string} submitLabel
  * @property {Schema<'JobAction'>} action
  * @property {string} [backupId]
+ * @property {boolean} [force]
  * @property {boolean} [requiresPeerCopy] makes the region refuse a deletion unless the other one keeps its copy
  * @property {boolean} [isBackupInPeer] makes a restore in place copy the backup from the other region first
  * @property {boolean} [isLock] asks for the length of a hold that no request can end
@@ -87,6 +88,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         at: null,
       },
       ...(epochs && { confirmed_groups: epochs }),
+      ...(proposal.force && { force: true }),
       dry_run: dryRun,
     });
   const isNameMissing = needsName && newGroupName === '';

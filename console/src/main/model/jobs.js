@@ -20,6 +20,7 @@ const TWO_REGION_ACTIONS = [
   'resume_mirror',
   'delete_group',
   'create_backup',
+  'start_servers',
   'start_drill',
   'stop_drill',
   'hold_backup',

@@ -78,7 +78,7 @@ export function countUnsentBytes(side) {
 /** Counts the managed servers that may be running, but whose hosts have not said so. @param {Status} side */
 export function countUnknownServers(side) {
   return side.servers_not_running.filter(
-    ({ name, state }) => ['unknown', 'pending'].includes(state) && !side.running_servers.includes(name),
+    ({ name, state }) => ['unknown', 'pending', 'waiting'].includes(state) && !side.running_servers.includes(name),
   ).length;
 }
 

@@ -98,7 +98,7 @@ function GroupContent({ session, group, reports, regions, incompleteRegions }) {
     ),
     h(WriteRestrictionNotices, { groups: [group] }),
     h(ClientEntryNotices, { session, groups: [group], regions, kinds: ['stale', 'current'] }),
-    h(ServerNotices, { statuses: reports.map((report) => report.status) }),
+    h(ServerNotices, { session, name, reports }),
     h(
       Card,
       { title: 'History' },
@@ -200,6 +200,7 @@ function DefinitionCard({ group, spec }) {
           Lag: formatDuration(group.lagSeconds),
           'Split mirroring': spec.split_mirroring ? 'On' : 'Off',
           Priority: spec.priority,
+          'Start after': spec.start_after.join(', ') || NO_VALUE,
           'Recovery points': spec.recovery_points.map(formatSchedule).join(', ') || 'No schedule',
           'IOPS limit': spec.limits?.iops ?? 'None',
           'Bandwidth limit': spec.limits?.bandwidth_bytes ? `${formatBytes(spec.limits.bandwidth_bytes)}/s` : 'None',

@@ -65,6 +65,14 @@ final class GroupFileApplier {
         Map<String, GroupReply.Detail> details = calls.readDetails(placedNames, GroupCalls.COMMAND_TIMEOUT);
         refuseIfRecoveryWaits(listRecoveringPlacements(placedNames));
         Map<String, GroupChange> changes = planChanges(groups, placedNames, details);
+        new DependencyCheck(region, calls)
+                .checkFile(
+                        GroupFileValidator.createGraph(groups.values()),
+                        Stream.concat(
+                                        listPendingGroups(changes).stream(),
+                                        streamUnchangedActiveGroups(changes, details))
+                                .toList(),
+                        details);
         if (!listPendingGroups(changes).isEmpty() && !hasRejection(changes)) {
             if (!placedNames.containsAll(listPendingGroups(changes))) {
                 region.checkGroupCreation();

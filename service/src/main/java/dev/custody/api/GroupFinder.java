@@ -187,6 +187,7 @@ final class GroupFinder {
             case PAUSE_MIRROR, RESUME_MIRROR, DELETE_GROUP, CREATE_BACKUP ->
                 selectByState(selection, state -> state != CustodyState.STANDBY);
 
+            case START_SERVERS -> selectByState(selection, state -> state == CustodyState.ACTIVE);
             case START_DRILL -> selectByState(selection, state -> state == CustodyState.STANDBY);
             case STOP_DRILL -> selectDrills(selection, JOB_SELECTION);
             case CLEAR_ATTACHMENTS -> filterGroups(selection, true, JOB_SELECTION, _ -> true);

@@ -60,9 +60,10 @@ final class JobRequests {
                 && request.action() != JobAction.FAILOVER
                 && request.action() != JobAction.RESTORE_IN_PLACE
                 && request.action() != JobAction.RESTORE_AS_GROUP
-                && request.action() != JobAction.START_DRILL) {
+                && request.action() != JobAction.START_DRILL
+                && request.action() != JobAction.START_SERVERS) {
             throw ApiException.createInvalidRequest(
-                    "force applies only to actions takeover, failover, restore_in_place, restore_as_group and start_drill");
+                    "force applies only to actions takeover, failover, restore_in_place, restore_as_group, start_drill and start_servers");
         }
         checkTarget(request);
         CallerScope.checkGroup(request.target().newGroup());

@@ -16,6 +16,7 @@ import dev.custody.control.ChangeScope;
 import dev.custody.control.Region;
 import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
+import dev.custody.control.jobs.JobOrder;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.group.rpc.GroupReply;
@@ -189,21 +190,27 @@ final class JobRoutes {
         }
         List<PlanRow> plan = request.plan();
         if (plan == null) {
-            return applyClientView(
-                    request,
-                    describeGroups(
-                            finder
-                                    .selectForAction(
-                                            request.action(), request.target(), requireNonNull(request.groups()))
-                                    .stream(),
-                            Map.of()));
+            return JobOrder.arrangeGroups(
+                    request.action(),
+                    applyClientView(
+                            request,
+                            describeGroups(
+                                    finder
+                                            .selectForAction(
+                                                    request.action(),
+                                                    request.target(),
+                                                    requireNonNull(request.groups()))
+                                            .stream(),
+                                    Map.of())));
         }
         Map<String, PlannedCustody> preconditions = PlanSteps.listPreconditions(request, plan, region.getName());
         // Every row is looked up, so that the first job already fails if a later one would find an unknown name.
-        return describeGroups(
-                finder.selectPlannedGroups(PlanRow.selectGroups(plan)).stream()
-                        .filter(group -> preconditions.containsKey(group.getName())),
-                preconditions);
+        return JobOrder.arrangeGroups(
+                request.action(),
+                describeGroups(
+                        finder.selectPlannedGroups(PlanRow.selectGroups(plan)).stream()
+                                .filter(group -> preconditions.containsKey(group.getName())),
+                        preconditions));
     }
 
     /** Restricts a new job to the groups and the custody that the client has shown to its operator. */
@@ -232,7 +239,8 @@ final class JobRoutes {
                                 !group.status().runningServers().isEmpty(),
                                 null,
                                 findNewerPeerEpoch(group.status()),
-                                group.status().splitBrainRisk()))
+                                group.status().splitBrainRisk(),
+                                group.status().startAfter()))
                 .toList();
     }
 

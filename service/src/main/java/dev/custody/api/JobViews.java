@@ -27,6 +27,7 @@ final class JobViews {
             JobAction.RESUME_MIRROR,
             JobAction.DELETE_GROUP,
             JobAction.CREATE_BACKUP,
+            JobAction.START_SERVERS,
             JobAction.START_DRILL,
             JobAction.STOP_DRILL);
 

@@ -91,7 +91,8 @@ record GroupDescriber(
                 context.getLayers().estimateStoredBytes(),
                 backlog == null ? 0 : backlog.nextDeltaBytes(),
                 points.buildStatus(),
-                rateLimiter.computeRates());
+                rateLimiter.computeRates(),
+                state.listDependencies());
     }
 
     GroupReply.Detail buildDetail(GroupRequest.GetDetail request) {

@@ -18,6 +18,7 @@ import dev.custody.group.command.ReplicaRebuild;
 import dev.custody.group.command.ResyncRequests;
 import dev.custody.group.command.ServerChanges;
 import dev.custody.group.command.ServerStartWaiter;
+import dev.custody.group.command.ServerStartup;
 import dev.custody.group.command.SpecChanges;
 import dev.custody.group.command.UnmanagedClientCheck;
 import dev.custody.group.delta.StallDetector;
@@ -79,6 +80,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final GroupMirror mirror;
     private final LagControl lag;
     private final ServerControl servers;
+    private final ServerStartup startup;
     private final ServerStartWaiter startWaiter;
     private final CustodyCommands commands;
     private final ResyncRequests resyncs;
@@ -108,7 +110,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.uncommittedWrites = new UncommittedWrites(context, shard.store());
         this.reader = new DiskReader(context);
         this.registration = new WriterRegistration(context, reader);
-        this.servers = new ServerControl(context, shard.context().servers());
+        this.servers = new ServerControl(context, shard.context().servers(), this::requestAdvance);
         this.mirror = new GroupMirror(
                 context,
                 writeTimes,
@@ -120,6 +122,13 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.outages(),
                 shard.branchBudget());
         this.lag = new LagControl(context, mirror, shard.transfers());
+        this.startup = new ServerStartup(
+                context,
+                mirror,
+                servers,
+                shard.readiness(),
+                shard.context().servers().getHooks(),
+                this::requestAdvance);
         this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
         this.commands = new CustodyCommands(context, mirror, servers, shard.branchBudget());
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
@@ -152,7 +161,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.writer = new DiskWriter(context, lag, cloneRequests, rateLimiter, writeCredits, uncommittedWrites);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
-        this.changes = new GroupChanges(context, mirror, servers, cloneSource, backups, clientCheck);
+        this.changes = new GroupChanges(context, mirror, servers, startup, cloneSource, backups, clientCheck);
         this.peerSteps = new PeerSteps(context, mirror, changes);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
         context.logRecoveryTerm();
@@ -341,6 +350,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 peerSteps.awaitStep(step, () -> routeRequest(new GroupRequest.GetQuickStatus(), respond, retryLater));
             case GroupRequest.GetDetail detail -> sendDescription(respond, () -> describer.buildDetail(detail));
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);
+            case GroupRequest.AwaitServers await -> startWaiter.awaitServers(await, respond);
+            case GroupRequest.GetReadiness query -> startup.answerQuery(query, respond);
             case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
             case GroupRequest.PrioritizeResync priority -> resyncs.setPriority(priority, respond);
             case GroupRequest.GetResyncProgress progress ->
@@ -420,6 +431,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         if (!isRestoreImminent() && !mirror.awaitsRollbackCheck()) {
             servers.advance(nowMillis, mirror.isPeerReachable());
         }
+        startup.advance();
         failoverSource.advance();
         failoverTarget.advance();
         commands.advance();
@@ -464,8 +476,15 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         context.stop();
         writeCredits.endAllGrants();
         mirror.stop();
+        startup.stop();
         servers.stop();
         audit.stop();
+    }
+
+    private void requestAdvance() {
+        if (!context.isStopped()) {
+            shard.ticker().requestAdvance(this);
+        }
     }
 
     private void markBusy() {

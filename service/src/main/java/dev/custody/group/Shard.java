@@ -11,6 +11,7 @@ import dev.custody.group.peer.PathMonitor;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.PrimaryTicker;
+import dev.custody.group.primary.ReadinessQueries;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
 import dev.custody.group.primary.ShardSpace;
@@ -60,11 +61,13 @@ public final class Shard {
         DeferredTasks deferredTasks = new DeferredTasks(context.loop());
         this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
         var ticker = new PrimaryTicker(context.loop(), deferredTasks, primaries.values());
+        GroupClient groups = context.widenClient().apply(client);
         this.services = new ShardServices(
                 context,
                 store,
-                context.widenClient().apply(client),
+                groups,
                 new AttachmentQueries(context.loop(), context.regionNetwork(), localClients),
+                new ReadinessQueries(context.loop(), groups),
                 transfers,
                 new WriteAdmission(context.loop(), store, transfers.getWaitTimes()),
                 deferredTasks,

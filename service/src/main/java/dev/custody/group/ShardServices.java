@@ -6,6 +6,7 @@ import dev.custody.group.peer.OutageMonitor;
 import dev.custody.group.peer.PathMonitor;
 import dev.custody.group.primary.BranchBudget;
 import dev.custody.group.primary.PrimaryTicker;
+import dev.custody.group.primary.ReadinessQueries;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ShardContext;
 import dev.custody.group.primary.ShardSpace;
@@ -24,6 +25,7 @@ record ShardServices(
         ShardStore store,
         GroupClient groups,
         AttachmentQueries attachments,
+        ReadinessQueries readiness,
         TransferScheduler transfers,
         WriteAdmission admission,
         DeferredTasks deferredTasks,

@@ -3,6 +3,7 @@ package dev.custody.mirror;
 import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.Wire;
@@ -51,7 +52,8 @@ public record PeerReport(
         @Wire(30) List<String> unguardedWriters,
         @Wire(31) long maxFreeingDeltaBytes,
         @Wire(32) StateBudget.@Nullable Usage stateUsage,
-        @Wire(40) boolean isTakeoverPending) {
+        @Wire(40) boolean isTakeoverPending,
+        @Wire(500) @Nullable RecoveryTimeline timeline) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -77,6 +79,7 @@ public record PeerReport(
                 unguardedWriters,
                 maxFreeingDeltaBytes,
                 stateUsage,
-                isTakeoverPending);
+                isTakeoverPending,
+                timeline);
     }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param message what happened or, for a refusal, its cause and the next command to run
  * @param epoch the local epoch after the command
  * @param peerTakeoverId the peer's custody as seen by a stand-down's check, which a retry must present
- * @param downtimeMillis of a failover: from the order to stop the servers until the peer is known to be active
+ * @param downtimeMillis of a failover: from the order to stop the servers until they are ready in the peer
  */
 public record CommandResult(
         @Wire(1) @Stored("outcome") Outcome outcome,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     time, and is null by default because every link cut then splits the group (journal/automatic-takeover.md).
  * @param splitMirroring whether the sides of a split mirror into peer branches; absent, and so true, in data of 0.1.0
  * @param limits null if the group has none
+ * @param startAfter the groups whose servers must be ready before this group's start, sorted by name
  */
 public record GroupSpec(
         @Wire(1) @Stored("name") String name,
@@ -23,11 +24,13 @@ public record GroupSpec(
         @Wire(7) @Stored("autoTakeoverMillis") @Nullable Long autoTakeoverMillis,
         @Wire(8) @Stored("splitMirroring") Boolean splitMirroring,
         @Wire(20) @Stored("limits") @Nullable Limits limits,
-        @Wire(31) @Stored("recoveryPoints") List<PointSchedule> recoveryPoints) {
+        @Wire(31) @Stored("recoveryPoints") List<PointSchedule> recoveryPoints,
+        @Wire(500) @Stored("startAfter") List<String> startAfter) {
 
     public GroupSpec {
         splitMirroring = Objects.requireNonNullElse(splitMirroring, true);
         recoveryPoints = Objects.requireNonNullElse(recoveryPoints, List.of());
+        startAfter = Objects.requireNonNullElse(startAfter, List.of());
     }
 
     public GroupSpec(
@@ -59,6 +62,7 @@ public record GroupSpec(
                 autoTakeoverMillis,
                 splitMirroring,
                 null,
+                List.of(),
                 List.of());
     }
 
@@ -82,7 +86,7 @@ public record GroupSpec(
         STRICT
     }
 
-    /** The result never takes over automatically, because it is a clone or a deleted group. */
+    /** The result has no automatic takeover and no dependencies, because it is a clone or a deleted group. */
     public GroupSpec withServers(String newName, List<ServerSpec> newServers) {
         return new GroupSpec(
                 newName,
@@ -94,7 +98,8 @@ public record GroupSpec(
                 null,
                 splitMirroring,
                 limits,
-                recoveryPoints);
+                recoveryPoints,
+                List.of());
     }
 
     public GroupSpec withRecoveryPoints(List<PointSchedule> schedules) {
@@ -108,7 +113,23 @@ public record GroupSpec(
                 autoTakeoverMillis,
                 splitMirroring,
                 limits,
-                schedules);
+                schedules,
+                startAfter);
+    }
+
+    public GroupSpec withStartAfter(List<String> groupNames) {
+        return new GroupSpec(
+                name,
+                priority,
+                rpoMillis,
+                rpoPolicy,
+                labels,
+                servers,
+                autoTakeoverMillis,
+                splitMirroring,
+                limits,
+                recoveryPoints,
+                groupNames);
     }
 
     /** Only a deleted group has no servers. Its log stays, for its backups and for a later group of the same name. */

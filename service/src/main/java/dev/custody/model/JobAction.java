@@ -30,6 +30,10 @@ public enum JobAction {
     @Wire(30)
     @Stored("CLEAR_ATTACHMENTS")
     CLEAR_ATTACHMENTS,
+    /** Waits for an active group's managed servers. With {@code force}, they no longer wait for their dependencies. */
+    @Wire(500)
+    @Stored("START_SERVERS")
+    START_SERVERS,
     /** Erases the group's disks in both regions. Its backups stay. */
     @Wire(8)
     @Stored("DELETE_GROUP")
@@ -73,6 +77,11 @@ public enum JobAction {
 
     public boolean isStandDown() {
         return this == RESYNC || this == RESEED;
+    }
+
+    /** Returns whether a job stops each group's servers only after those of its dependants. */
+    public boolean stopsInOrder() {
+        return this == FAILOVER || this == RELEASE || this == STOP_DRILL || this == DELETE_GROUP;
     }
 
     public boolean needsBackup() {

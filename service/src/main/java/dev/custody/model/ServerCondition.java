@@ -8,7 +8,7 @@ public record ServerCondition(
         @Wire(2) String host,
         @Wire(3) State state,
         @Wire(4) String message) {
-    /** Every state but {@code PENDING} needs an operator's attention. */
+    /** Every state but {@code PENDING} and {@code WAITING} needs an operator's attention. */
     public enum State {
         /** It waits for its turn, has only just started, or its host has not reported yet. */
         @Wire(1)
@@ -25,7 +25,13 @@ public record ServerCondition(
         STOPPED,
         /** Its host does not answer. */
         @Wire(6)
-        UNKNOWN
+        UNKNOWN,
+        /** It waits for its readiness probe or for the groups in {@code start_after}. Both waits have their own timeouts. */
+        @Wire(7)
+        WAITING,
+        /** A group in {@code start_after} has failed or timed out. It still starts once that group is ready. */
+        @Wire(8)
+        BLOCKED
     }
 
     public static ServerCondition createUnreported(String name, String host) {
@@ -33,7 +39,7 @@ public record ServerCondition(
     }
 
     public boolean mayStillStart() {
-        return state == State.PENDING;
+        return state == State.PENDING || state == State.WAITING;
     }
 
     public String formatText() {

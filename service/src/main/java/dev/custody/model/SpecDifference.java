@@ -50,7 +50,8 @@ public record SpecDifference(
                         var autoTakeoverMillis,
                         var splitMirroring,
                         var limits,
-                        var recoveryPoints))) {
+                        var recoveryPoints,
+                        var startAfter))) {
             return Map.of();
         }
         Map<String, String> values = new LinkedHashMap<>();
@@ -70,6 +71,9 @@ public record SpecDifference(
         }
         if (!recoveryPoints.isEmpty()) {
             values.put("recovery_points", PointSchedule.formatSchedules(recoveryPoints));
+        }
+        if (!startAfter.isEmpty()) {
+            values.put("start_after", String.join(", ", startAfter));
         }
         labels.forEach((label, value) -> values.put("labels." + label, value));
         values.put("servers", servers.stream().map(ServerSpec::name).collect(Collectors.joining(", ")));

@@ -61,6 +61,7 @@ final class ConfigurationChecks {
                                 >= NodeConfiguration.MIN_LINK_BITS_PER_SECOND,
                         "expected at least 1mbit"));
         configuration.drivers().keySet().forEach(name -> checkKey("drivers", () -> Names.checkName("driver", name)));
+        configuration.hooks().keySet().forEach(name -> checkKey("hooks", () -> Names.checkName("hook", name)));
     }
 
     private void checkAuthentication() {

@@ -34,6 +34,7 @@ import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.security.NbdUrls;
 import dev.custody.security.NodeTls;
 import dev.custody.servers.ShardSupervisor;
+import dev.custody.servers.process.ProcessCommands;
 import dev.custody.servers.process.ProcessDriver;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.engine.ShardDirectory;
@@ -70,6 +71,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
     private final IntakeCredit intake = new IntakeCredit();
     private final LinkCoordinator linkCoordinator;
     private final ProcessDriver serverDriver;
+    private final ProcessCommands hostCommands;
     private final ShardInstruments instruments = new ShardInstruments();
     private final NodeBranchLoad branchLoad = new NodeBranchLoad();
     private final GracefulShutdown shutdown = new GracefulShutdown();
@@ -127,6 +129,11 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                                 configuration.tlsDirectory())
                         .toString(),
                 () -> settings.get().drivers());
+        hostCommands = new ProcessCommands(
+                directory.getPath(),
+                configuration.region(),
+                () -> settings.get().probesByDriver(),
+                () -> settings.get().hooks());
     }
 
     /** Blocks until the shards run and the NBD server listens. {@code region} must be connected. */
@@ -209,7 +216,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 NodeMessages.createRelayingNetwork(loop, regionTransport.getNetwork(shardIndex));
         Network linkNetwork = linkTransport.getNetwork(shardIndex);
         var supervisor = new ShardSupervisor(
-                loop, regionNetwork, configuration.region(), shardIndex, serverDriver, region::listHosts);
+                loop, regionNetwork, configuration.region(), shardIndex, serverDriver, hostCommands, region::listHosts);
         supervisor.start();
         var context = new ShardContext(
                 loop, regionNetwork, linkNetwork, catalog, supervisor, _ -> this, region::findRegionPair, audit);

@@ -10,8 +10,10 @@ import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.model.Addresses;
 import dev.custody.model.DriverType;
 import dev.custody.model.Units;
+import dev.custody.servers.process.CommandDefinition;
 import dev.custody.servers.process.ProcessDefinition;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -51,6 +53,7 @@ public record NodeConfiguration(
         boolean storage,
         List<ZooKeeperMember> zookeeperMembers,
         Map<String, Driver> drivers,
+        Map<String, Hook> hooks,
         String repairDelay,
         String scrubInterval,
         String linkRate,
@@ -60,12 +63,28 @@ public record NodeConfiguration(
     public static final String DEFAULT_LINK_RATE = "10gbit";
     public static final String DEFAULT_MAX_HOLD_DURATION = "90d";
     public static final long MIN_LINK_BITS_PER_SECOND = 1_000_000;
+    private static final String DEFAULT_READY_TIMEOUT = "5m";
+    private static final String DEFAULT_HOOK_TIMEOUT = "1m";
+    private static final Duration MAX_COMMAND_TIMEOUT = Duration.ofHours(24);
     private static final String DEFAULT_BIND_HOST = "127.0.0.1";
 
     /** A server driver. {@code type} is {@code process} or {@code qemu}; {@code stopGrace} is a duration such as {@code 10s}. */
     public record Driver(
-            String type, List<String> command, @Nullable String stopGrace) {
+            String type,
+            List<String> command,
+            @Nullable String stopGrace,
+            @Nullable List<String> readyCommand,
+            @Nullable String readyTimeout) {
+        public Driver(String type, List<String> command, @Nullable String stopGrace) {
+            this(type, command, stopGrace, null, null);
+        }
+
         public Driver {
+            if (readyCommand != null) {
+                var _ = createCommand("ready_", readyCommand, requireNonNullElse(readyTimeout, DEFAULT_READY_TIMEOUT));
+            } else if (readyTimeout != null) {
+                throw new IllegalArgumentException("ready_timeout applies only together with ready_command");
+            }
             if (!type.equals("process") && !type.equals("qemu")) {
                 throw new IllegalArgumentException("type=\"%s\" is unknown; expected process or qemu".formatted(type));
             }
@@ -77,6 +96,13 @@ public record NodeConfiguration(
             }
         }
 
+        @Nullable
+        CommandDefinition findProbe() {
+            return readyCommand == null
+                    ? null
+                    : createCommand("ready_", readyCommand, requireNonNullElse(readyTimeout, DEFAULT_READY_TIMEOUT));
+        }
+
         ProcessDefinition toDefinition() {
             var driverType = DriverType.valueOf(type.toUpperCase(Locale.ROOT));
             return new ProcessDefinition(
@@ -84,6 +110,29 @@ public record NodeConfiguration(
                     command,
                     stopGrace == null ? driverType.getDefaultStopGrace() : Units.parseDuration(stopGrace));
         }
+    }
+
+    /** A command that runs once a group's servers are ready. It is killed after {@code timeout}, and repeated until it succeeds. */
+    public record Hook(List<String> command, @Nullable String timeout) {
+        public Hook {
+            var _ = createCommand("", command, requireNonNullElse(timeout, DEFAULT_HOOK_TIMEOUT));
+        }
+
+        CommandDefinition toDefinition() {
+            return createCommand("", command, requireNonNullElse(timeout, DEFAULT_HOOK_TIMEOUT));
+        }
+    }
+
+    private static CommandDefinition createCommand(String keyPrefix, List<String> command, String timeoutText) {
+        if (command.isEmpty()) {
+            throw new IllegalArgumentException(keyPrefix + "command must name a program");
+        }
+        Duration timeout = Units.parseDuration(timeoutText);
+        if (!timeout.isPositive() || timeout.compareTo(MAX_COMMAND_TIMEOUT) > 0) {
+            throw new IllegalArgumentException("%stimeout=\"%s\" must be above 0 and at most %dh"
+                    .formatted(keyPrefix, timeoutText, MAX_COMMAND_TIMEOUT.toHours()));
+        }
+        return new CommandDefinition(List.copyOf(command), timeout);
     }
 
     /** Reads and validates a file. Relative paths in it start at the file's directory. */
@@ -111,6 +160,7 @@ public record NodeConfiguration(
             @JsonProperty("storage") @Nullable Boolean storage,
             @JsonProperty("zookeeper_members") List<ZooKeeperMember> zookeeperMembers,
             @JsonProperty("drivers") @Nullable Map<String, Driver> drivers,
+            @JsonProperty("hooks") @Nullable Map<String, Hook> hooks,
             @JsonProperty("repair_delay") @Nullable String repairDelay,
             @JsonProperty("scrub_interval") @Nullable String scrubInterval,
             @JsonProperty("link_rate") @Nullable String linkRate,
@@ -134,6 +184,7 @@ public record NodeConfiguration(
                 requireNonNullElse(storage, true),
                 zookeeperMembers,
                 requireNonNullElse(drivers, Map.of()),
+                requireNonNullElse(hooks, Map.of()),
                 requireNonNullElse(repairDelay, DEFAULT_REPAIR_DELAY),
                 requireNonNullElse(scrubInterval, DEFAULT_SCRUB_INTERVAL),
                 requireNonNullElse(linkRate, DEFAULT_LINK_RATE),
@@ -162,6 +213,7 @@ public record NodeConfiguration(
                 storage,
                 zookeeperMembers,
                 drivers,
+                hooks,
                 repairDelay,
                 scrubInterval,
                 linkRate,

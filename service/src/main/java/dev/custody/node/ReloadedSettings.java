@@ -2,6 +2,7 @@ package dev.custody.node;
 
 import dev.custody.model.DriverType;
 import dev.custody.model.Units;
+import dev.custody.servers.process.CommandDefinition;
 import dev.custody.servers.process.ProcessDefinition;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -9,13 +10,24 @@ import java.util.List;
 import java.util.Map;
 
 /** The keys of a node's configuration that take effect without a restart. */
-record ReloadedSettings(long linkBytesPerSecond, Map<String, ProcessDefinition> drivers) {
+record ReloadedSettings(
+        long linkBytesPerSecond,
+        Map<String, ProcessDefinition> drivers,
+        Map<String, CommandDefinition> probesByDriver,
+        Map<String, CommandDefinition> hooks) {
     static ReloadedSettings loadFile(Path configurationFile) {
         NodeConfiguration configuration = NodeConfiguration.load(configurationFile);
         Map<String, ProcessDefinition> drivers = new HashMap<>();
         configuration.drivers().forEach((name, driver) -> drivers.put(name, driver.toDefinition()));
+        Map<String, CommandDefinition> probes = new HashMap<>();
+        configuration.drivers().forEach((name, driver) -> probes.compute(name, (_, _) -> driver.findProbe()));
+        Map<String, CommandDefinition> hooks = new HashMap<>();
+        configuration.hooks().forEach((name, hook) -> hooks.put(name, hook.toDefinition()));
         return new ReloadedSettings(
-                Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE, Map.copyOf(drivers));
+                Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE,
+                Map.copyOf(drivers),
+                Map.copyOf(probes),
+                Map.copyOf(hooks));
     }
 
     List<String> listQemuDriverNames() {

@@ -95,6 +95,9 @@ final class HostSession {
     void recordReport(ServerReport receivedReport, OwnerLog ownerLog) {
         DirectiveVersion version = receivedReport.version();
         if (version.equals(directive.version())) {
+            if (!receivedReport.equals(report)) {
+                ownerLog.handleChangedReport();
+            }
             report = receivedReport;
             runningServers = receivedReport.runningServers();
             inheritedServers = List.of();

@@ -27,6 +27,7 @@ final class HostedGroup {
     private final EventLoop loop;
     private final Network network;
     private final ServerDriver driver;
+    private final HostCommands commands;
     private final UUID groupId;
     private final Map<String, HostedServer> servers = new TreeMap<>();
     /** One run serves all driver calls that ended together, because it visits every server. */
@@ -41,10 +42,17 @@ final class HostedGroup {
     private @Nullable ServerReport lastReport;
     private long lastContactMillis;
 
-    HostedGroup(EventLoop loop, Network network, ServerDriver driver, UUID groupId, DirectiveVersion version) {
+    HostedGroup(
+            EventLoop loop,
+            Network network,
+            ServerDriver driver,
+            HostCommands commands,
+            UUID groupId,
+            DirectiveVersion version) {
         this.loop = loop;
         this.network = network;
         this.driver = driver;
+        this.commands = commands;
         this.groupId = groupId;
         this.version = version;
         reconcileTask = new CoalescedTask(loop, this::reconcileServers);
@@ -166,6 +174,7 @@ final class HostedGroup {
 
     private HostedServer getServer(String groupName, String serverName) {
         return servers.computeIfAbsent(
-                serverName, _ -> new HostedServer(loop, driver, groupName, serverName, reconcileTask::scheduleRun));
+                serverName,
+                _ -> new HostedServer(loop, driver, commands, groupName, serverName, reconcileTask::scheduleRun));
     }
 }

@@ -5,6 +5,7 @@ import static dev.custody.model.ServerCondition.State.FAILED;
 import static dev.custody.model.ServerCondition.State.PAUSED;
 import static dev.custody.model.ServerCondition.State.PENDING;
 import static dev.custody.model.ServerCondition.State.STOPPED;
+import static dev.custody.model.ServerCondition.State.WAITING;
 
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.ServerCondition;
@@ -18,6 +19,7 @@ import dev.custody.servers.ServerMessage.ServerDirective;
 import dev.custody.servers.ServerMessage.StartRequest;
 import dev.custody.servers.ServerMessage.StopOrder;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,6 +73,7 @@ final class HostedServer {
 
     private final EventLoop loop;
     private final ServerDriver driver;
+    private final HostCommands commands;
     private final String groupName;
     private final String serverName;
     private final Runnable changeListener;
@@ -120,9 +123,19 @@ final class HostedServer {
 
     private @Nullable ServerDirective directive;
 
-    HostedServer(EventLoop loop, ServerDriver driver, String groupName, String serverName, Runnable changeListener) {
+    /** Null without an instance, or if its driver has no {@code ready_command}. */
+    private @Nullable ReadinessProbe probe;
+
+    HostedServer(
+            EventLoop loop,
+            ServerDriver driver,
+            HostCommands commands,
+            String groupName,
+            String serverName,
+            Runnable changeListener) {
         this.loop = loop;
         this.driver = driver;
+        this.commands = commands;
         this.groupName = groupName;
         this.serverName = serverName;
         this.changeListener = changeListener;
@@ -132,6 +145,7 @@ final class HostedServer {
 
     void adoptInstance(ServerInstance adoptedInstance) {
         instance = adoptedInstance;
+        probe = createProbe(adoptedInstance);
         isStartConfirmed = true;
         isAdoptionUnverified = true;
         state = State.RUNNING;
@@ -243,8 +257,7 @@ final class HostedServer {
             return nextInstanceId == null;
         }
         return target instanceof Target.Observe
-                || (state != State.EXITED && !mustStop(instance))
-                || hasTimedOut(instance);
+                || (state != State.EXITED && !mustStop(instance) ? !awaitsProbe() : hasTimedOut(instance));
     }
 
     boolean isStopping() {
@@ -252,6 +265,7 @@ final class HostedServer {
     }
 
     void reconcileState() {
+        advanceProbe();
         if (callInProgress) {
             return;
         }
@@ -273,6 +287,36 @@ final class HostedServer {
             requestStop(instance);
         } else if (callDue) {
             pollInstance(instance);
+        }
+    }
+
+    private @Nullable ReadinessProbe createProbe(ServerInstance newInstance) {
+        Duration timeout = commands.findReadyTimeout(newInstance.driverName());
+        return timeout == null
+                ? null
+                : new ReadinessProbe(loop, commands, newInstance, timeout, () -> {
+                    isStartConfirmed = true;
+                    failure = null;
+                    changeListener.run();
+                });
+    }
+
+    private boolean awaitsProbe() {
+        return probe != null && probe.isWaiting() && migration == null;
+    }
+
+    private void advanceProbe() {
+        if (probe == null || instance == null || directive == null) {
+            return;
+        }
+        if (state != State.RUNNING || migration != null || mustStop(instance)) {
+            probe.cancelRun();
+            return;
+        }
+        for (Assignment assignment : directive.assignments()) {
+            if (assignment.server().name().equals(serverName)) {
+                probe.runIfDue(assignment.server());
+            }
         }
     }
 
@@ -360,9 +404,20 @@ final class HostedServer {
         return switch (state) {
             case PAUSED -> new Condition(PAUSED, "suspended on its host, and not by Custody");
             case OUT_OF_SPACE -> new Condition(PAUSED, "a write found no space; it resumes when space returns");
-            default ->
-                isStartConfirmed ? null : Objects.requireNonNullElse(failure, new Condition(PENDING, "starting"));
+            default -> findStartCondition();
         };
+    }
+
+    private @Nullable Condition findStartCondition() {
+        String probeFailure = probe == null ? null : probe.findFailure();
+        if (probeFailure != null) {
+            return new Condition(FAILED, probeFailure);
+        }
+        if (awaitsProbe()) {
+            return Objects.requireNonNullElse(
+                    failure, new Condition(WAITING, "its ready_command has not succeeded yet"));
+        }
+        return isStartConfirmed ? null : Objects.requireNonNullElse(failure, new Condition(PENDING, "starting"));
     }
 
     private boolean hasTimedOut(ServerInstance current) {
@@ -406,6 +461,7 @@ final class HostedServer {
                 run.version(),
                 run.server().listDiskNames());
         instance = newInstance;
+        probe = createProbe(newInstance);
         isSuperseded = false;
         isStartConfirmed = false;
         startMillis = loop.getMonotonicMillis();
@@ -501,6 +557,10 @@ final class HostedServer {
         if (observedState != State.EXITED) {
             nextCallMillis = nowMillis + (killMillis == null ? RUNNING_POLL_MILLIS : STOPPING_POLL_MILLIS);
             return;
+        }
+        if (probe != null) {
+            probe.cancelRun();
+            probe = null;
         }
         instance = null;
         killMillis = null;

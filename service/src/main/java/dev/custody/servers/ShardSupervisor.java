@@ -1,5 +1,6 @@
 package dev.custody.servers;
 
+import dev.custody.group.primary.Hooks;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.primary.StopResult;
 import dev.custody.model.Names;
@@ -36,6 +37,7 @@ public final class ShardSupervisor implements ServerSupervisor {
     private final String region;
     private final int shardIndex;
     private final ServerDriver driver;
+    private final HostCommands commands;
     private final LogQueries logQueries;
     private final Supplier<List<RegionHosts.Host>> hosts;
     private final Map<UUID, PlanExecution> executions = new HashMap<>();
@@ -51,12 +53,14 @@ public final class ShardSupervisor implements ServerSupervisor {
             String region,
             int shardIndex,
             ServerDriver driver,
+            HostCommands commands,
             Supplier<List<RegionHosts.Host>> hosts) {
         this.loop = loop;
         this.network = network;
         this.region = region;
         this.shardIndex = shardIndex;
         this.driver = driver;
+        this.commands = commands;
         this.hosts = hosts;
         logQueries = new LogQueries(loop, network, driver);
     }
@@ -100,6 +104,11 @@ public final class ShardSupervisor implements ServerSupervisor {
     }
 
     @Override
+    public Hooks getHooks() {
+        return commands;
+    }
+
+    @Override
     public boolean hasHosts(UUID groupId) {
         PlanExecution execution = executions.get(groupId);
         return execution != null && execution.hasHosts();
@@ -140,7 +149,7 @@ public final class ShardSupervisor implements ServerSupervisor {
 
     private HostedGroup getHostedGroup(UUID groupId, DirectiveVersion initialVersion) {
         return hostedGroups.computeIfAbsent(
-                groupId, _ -> new HostedGroup(loop, network, driver, groupId, initialVersion));
+                groupId, _ -> new HostedGroup(loop, network, driver, commands, groupId, initialVersion));
     }
 
     private void runTick() {

@@ -779,7 +779,7 @@ components:
              no_peer_copy, limit_exceeded, blocks_lost, no_recovery_point, ambiguous_recovery_point, copy_in_progress, clients_attached]
     JobAction:
       type: string
-      enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, clear_attachments, delete_group, start_drill,
+      enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, clear_attachments, start_servers, delete_group, start_drill,
              stop_drill, hold_backup, unhold_backup, delete_backup, copy_backup, restore_in_place, restore_as_group,
              keep_branch, create_backup]
     JobTarget:
@@ -1053,6 +1053,11 @@ components:
           type: boolean
         limits: {oneOf: [{$ref: '#/components/schemas/GroupFile.Limits'}, {type: 'null'}]}
         recovery_points: {type: array, maxItems: 8, items: {$ref: '#/components/schemas/GroupFile.Schedule'}}
+        start_after:
+          description: The groups whose servers must be ready before this group's start
+          type: array
+          maxItems: 32
+          items: {type: string}
     GroupFile.Limits:
       description: What all clients of the group together may read and write per second; default unlimited
       type: object
@@ -1294,7 +1299,7 @@ components:
         server: {$ref: '#/components/schemas/ServerStatus'}
     ServerCondition.State:
       type: string
-      enum: [pending, failed, crashed, paused, stopped, unknown]
+      enum: [pending, failed, crashed, paused, stopped, unknown, waiting, blocked]
     GroupView.Peer:
       type: object
       properties:
@@ -1343,7 +1348,7 @@ components:
         action: {$ref: '#/components/schemas/JobAction'}
         groups: {oneOf: [{$ref: '#/components/schemas/GroupSelection'}, {type: 'null'}]}
         force:
-          description: For a takeover, or for a restore, a drill or a failover that is to ignore clients
+          description: For a takeover, or for a restore, a drill or a failover that is to ignore clients, or for `start_servers` that is to ignore `start_after`
           type: boolean
         dry_run:
           description: Stores nothing; done means that the group would accept
@@ -1481,7 +1486,7 @@ components:
         epoch: {type: [integer, 'null'], format: int64}
         message: {type: string}
         downtime_seconds:
-          description: Of a failover that is done, from the order to stop the servers until the peer was known to be active
+          description: Of a failover that is done, from the order to stop the servers until they were ready in the peer
           type: [number, 'null']
     GroupRecoveryRequest:
       type: object
@@ -1773,6 +1778,7 @@ components:
         split_mirroring: {type: boolean}
         limits: {oneOf: [{$ref: '#/components/schemas/GroupSpec.Limits'}, {type: 'null'}]}
         recovery_points: {type: array, items: {$ref: '#/components/schemas/PointSchedule'}}
+        start_after: {type: array, items: {type: string}}
     GroupSpec.Limits:
       type: object
       properties:

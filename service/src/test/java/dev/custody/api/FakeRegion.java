@@ -140,7 +140,8 @@ final class FakeRegion implements Region, GroupClient {
                 0,
                 group.nextDeltaBytes,
                 null,
-                RequestRates.NONE);
+                RequestRates.NONE,
+                group.spec == null ? List.of() : group.spec.startAfter());
     }
 
     /** Each page holds one backup. */

@@ -299,7 +299,8 @@ public final class InMemoryGroup {
                 0,
                 0,
                 null,
-                RequestRates.NONE);
+                RequestRates.NONE,
+                List.of());
         return new GroupReply.Detail(
                 status, spec, List.of(), List.of(), List.of(backup), false, Map.of(), 0, List.of());
     }

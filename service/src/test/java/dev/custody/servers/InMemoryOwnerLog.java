@@ -75,6 +75,9 @@ final class InMemoryOwnerLog implements OwnerLog {
     }
 
     @Override
+    public void handleChangedReport() {}
+
+    @Override
     public void confirmTerm(Runnable callback) {
         if (isTermCurrent) {
             callback.run();

@@ -472,7 +472,13 @@ class ShardSupervisorTest {
         }
         var network = fabric.attachNode(new NodeId(node, scheduler.getRandom().nextLong()), loop, NODES);
         var supervisor = new ShardSupervisor(
-                loop, network, "north", Shards.getShardIndex(GROUP_ID), drivers.get(node), List::of);
+                loop,
+                network,
+                "north",
+                Shards.getShardIndex(GROUP_ID),
+                drivers.get(node),
+                new FakeCommands(),
+                List::of);
         supervisor.start();
         supervisors.put(node, supervisor);
     }

@@ -155,6 +155,7 @@ final class FairShareTest {
                 null,
                 true,
                 new GroupSpec.Limits(iops, bandwidthBytes),
+                List.of(),
                 List.of());
         pair.north.awaitReply(writer.groupName, new GroupRequest.ApplySpec(spec, false));
         writer.readGateway = primary;

@@ -140,7 +140,8 @@ final class ReleasedBackupFiguresTest {
                 List.of(),
                 0,
                 null,
-                false);
+                false,
+                null);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

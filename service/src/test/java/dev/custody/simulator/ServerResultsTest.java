@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
@@ -108,11 +109,14 @@ class ServerResultsTest {
         var status = site.awaitStatus(GROUP_NAME);
         var attempt = new GroupRequest.Attempt(
                 "request", 1, status.term(), status.epoch(), status.requestRecordCount(), "ann", false);
-        return site.awaitReply(
-                        GROUP_NAME,
-                        action == JobAction.TAKEOVER
-                                ? new GroupRequest.TakeOver(attempt, true)
-                                : new GroupRequest.Change(attempt, action, new JobTarget(null, null, true)))
+        var target = new JobTarget(null, null, true);
+        GroupReply.Command reply = site.awaitReply(
+                GROUP_NAME,
+                action == JobAction.TAKEOVER
+                        ? new GroupRequest.TakeOver(attempt, true)
+                        : new GroupRequest.Change(attempt, action, target));
+        assertThat(reply.awaitsServers()).isTrue();
+        return site.awaitReply(GROUP_NAME, new GroupRequest.AwaitServers("request", action, target, reply.result()))
                 .result();
     }
 

@@ -5,17 +5,20 @@ import dev.custody.model.Names;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Shards;
+import dev.custody.servers.FakeCommands;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
 import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.servers.ShardSupervisor;
 import dev.custody.simulation.Scheduler;
+import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** The driver of one node, for the production supervisor. Its instances outlive the node, and write until they exit. */
 final class SimulatedHost implements ServerDriver {
@@ -30,6 +33,9 @@ final class SimulatedHost implements ServerDriver {
     boolean ignoresStop;
     boolean failsTransfers;
     int bootCount;
+    final FakeCommands commands = new FakeCommands();
+    Consumer<ServerInstance> startListener = _ -> {};
+    Consumer<ServerInstance> stopRequestListener = _ -> {};
     Duration stopGrace = STOP_GRACE;
     private final Scheduler scheduler;
     private final SimulatedNode node;
@@ -63,11 +69,16 @@ final class SimulatedHost implements ServerDriver {
                     site.region().getName(),
                     shardIndex,
                     hosts.get(network.getLocalNode().name()),
+                    hosts.get(network.getLocalNode().name()).commands,
                     site.region()::listHosts);
             supervisor.start();
             return supervisor;
         });
         return hosts;
+    }
+
+    SimulatedEventLoop getLoop() {
+        return node.getProcess().loop();
     }
 
     /** Includes those of instances that have exited. */
@@ -108,6 +119,7 @@ final class SimulatedHost implements ServerDriver {
             throw new IllegalArgumentException("unknown driver=" + instance.driverName());
         }
         bootCount++;
+        startListener.accept(instance);
         addInstance(
                 instance,
                 server.listDiskNames().stream().map(instance::formatExportName).toList());
@@ -169,6 +181,7 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public void requestStop(ServerInstance instance) {
+        stopRequestListener.accept(instance);
         if (ignoresStop) {
             return;
         }

@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import dev.custody.group.primary.Hooks;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.primary.StopResult;
 import dev.custody.model.RegionHosts;
@@ -7,6 +8,7 @@ import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
+import dev.custody.servers.FakeCommands;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -37,6 +39,11 @@ record SimulatedServers(EventLoop loop, Supplier<List<RegionHosts.Host>> hosts) 
     @Override
     public List<RegionHosts.Host> listRegionHosts() {
         return hosts.get();
+    }
+
+    @Override
+    public Hooks getHooks() {
+        return new FakeCommands();
     }
 
     @Override

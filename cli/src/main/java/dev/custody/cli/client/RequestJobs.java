@@ -37,6 +37,7 @@ public record RequestJobs(
             JobAction.RESUME_MIRROR,
             JobAction.DELETE_GROUP,
             JobAction.CREATE_BACKUP,
+            JobAction.START_SERVERS,
             JobAction.START_DRILL,
             JobAction.STOP_DRILL,
             JobAction.HOLD_BACKUP,

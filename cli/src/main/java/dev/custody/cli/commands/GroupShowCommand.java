@@ -124,6 +124,9 @@ final class GroupShowCommand extends ClusterCommand {
                 summary.addRow(
                         "Bandwidth limit", Units.formatBytes(spec.limits().bandwidthBytes()) + "/s");
             }
+            if (!spec.startAfter().isEmpty()) {
+                summary.addRow("Start after", String.join(", ", spec.startAfter()));
+            }
             if (!spec.recoveryPoints().isEmpty()) {
                 summary.addRow("Recovery points", PointSchedule.formatSchedules(spec.recoveryPoints()));
             }

@@ -122,7 +122,7 @@ record JobReport(JobView job) {
                 .toList();
         return seconds.isEmpty()
                 ? ""
-                : "Downtime until the servers could start again: median %s, longest %s.%n"
+                : "Downtime until the servers were ready again: median %s, longest %s.%n"
                         .formatted(
                                 Formats.formatSeconds(seconds.get(seconds.size() / 2)),
                                 Formats.formatSeconds(seconds.getLast()));

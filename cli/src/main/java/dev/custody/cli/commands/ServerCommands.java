@@ -4,11 +4,12 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "server",
-        description = "List servers, and migrate, restart or read the logs of managed ones.",
+        description = "List servers, and migrate, restart, start or read the logs of managed ones.",
         subcommands = {
             ServerListCommand.class,
             ServerLogsCommand.class,
             ServerMigrateCommand.class,
-            ServerRestartCommand.class
+            ServerRestartCommand.class,
+            ServerStartCommand.class
         })
 final class ServerCommands {}

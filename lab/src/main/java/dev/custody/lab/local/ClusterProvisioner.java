@@ -145,6 +145,7 @@ final class ClusterProvisioner {
                 true,
                 members,
                 createDrivers(),
+                /* hooks= */ Map.of(),
                 NodeConfiguration.DEFAULT_REPAIR_DELAY,
                 NodeConfiguration.DEFAULT_SCRUB_INTERVAL,
                 NodeLinkRates.formatRate(options.nodeLinkBitsPerSecond()),

@@ -29,7 +29,8 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable Long autoTakeoverMillis,
             @Nullable Boolean splitMirroring,
             @Nullable Limits limits,
-            @Nullable List<Schedule> recoveryPoints) {
+            @Nullable List<Schedule> recoveryPoints,
+            @Nullable List<String> startAfter) {
         public Group(
                 @Nullable String name,
                 @Nullable String activeRegion,
@@ -38,7 +39,21 @@ public record GroupFile(@Nullable List<Group> groups) {
                 GroupSpec.@Nullable RpoPolicy rpoPolicy,
                 @Nullable Map<String, String> labels,
                 @Nullable List<Server> servers) {
-            this(name, activeRegion, priority, rpo, rpoPolicy, labels, servers, null, null, null, null, null, null);
+            this(
+                    name,
+                    activeRegion,
+                    priority,
+                    rpo,
+                    rpoPolicy,
+                    labels,
+                    servers,
+                    null,
+                    null,
+                    null,
+                    null,
+                    null,
+                    null,
+                    null);
         }
     }
 

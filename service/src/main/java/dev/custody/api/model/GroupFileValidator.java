@@ -3,6 +3,7 @@ package dev.custody.api.model;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.model.Blocks;
+import dev.custody.model.DependencyGraph;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +67,15 @@ public final class GroupFileValidator {
         List<ValidGroup> groups =
                 convertList("group", file.groups(), MAX_GROUP_COUNT, GroupFile.Group::name, this::convertGroup);
         checkArgument(!groups.isEmpty(), "groups: expected at least one group");
+        createGraph(groups).checkChains();
         return groups;
+    }
+
+    public static DependencyGraph createGraph(Collection<ValidGroup> groups) {
+        Map<String, List<String>> dependencies = new HashMap<>();
+        groups.forEach(
+                group -> dependencies.put(group.spec().name(), group.spec().startAfter()));
+        return new DependencyGraph(dependencies);
     }
 
     private ValidGroup convertGroup(String name, GroupFile.Group group) {
@@ -89,9 +99,20 @@ public final class GroupFileValidator {
                 group.limits() == null ? null : convertLimits(group.limits()),
                 addLocation(
                         "recovery_points",
-                        () -> convertSchedules(requireNonNullElse(group.recoveryPoints(), List.of()))));
+                        () -> convertSchedules(requireNonNullElse(group.recoveryPoints(), List.of()))),
+                addLocation(
+                        "start_after", () -> convertDependencies(requireNonNullElse(group.startAfter(), List.of()))));
         checkGroupTotals(spec);
         return new ValidGroup(spec, activeRegion);
+    }
+
+    private static List<String> convertDependencies(List<String> names) {
+        checkArgument(
+                names.size() <= DependencyGraph.MAX_DEPENDENCY_COUNT,
+                "%d entries exceed the limit of %d",
+                names.size(),
+                DependencyGraph.MAX_DEPENDENCY_COUNT);
+        return names.stream().map(Names::checkNewGroupName).distinct().sorted().toList();
     }
 
     private static GroupSpec.@Nullable Limits convertLimits(GroupFile.Limits limits) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
@@ -175,12 +176,20 @@ public record Job(
                 requireNonNull(submitted.epoch()),
                 submitted.requestRecordCount(),
                 definition.operator(),
-                dryRun);
+                dryRun, submitted.jobDependencies());
     }
 
     public GroupRequest.PrioritizeResync createPriorityRequest(int groupIndex) {
         return new GroupRequest.PrioritizeResync(
                 getRequestId(), priorities.findPriority(groupIndex), priorities.version());
+    }
+
+    GroupRequest.AwaitServers createServerWait(int groupIndex, CommandResult result) {
+        return new GroupRequest.AwaitServers(
+                formatRowRequestId(groupIndex),
+                definition.parameters().action(),
+                definition.parameters().target(),
+                result);
     }
 
     GroupRequest.AbortAttempt createAbort(int groupIndex) {

@@ -1,5 +1,7 @@
 package dev.custody.control.jobs;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.model.PlannedCustody;
 import dev.custody.model.Stored;
 import java.util.List;
@@ -32,6 +34,7 @@ public record JobDefinition(
      * @param peerEpoch for a stand-down, the peer's epoch that the client had seen or, failing that, a newer one that
      *     this region saw at submission
      * @param splitBrainRisk whether the group was flagged, so that both regions may have had the same role for it
+     * @param jobDependencies the groups in its {@code start_after} that belong to this job
      */
     public record Group(
             @Stored("name") String name,
@@ -41,7 +44,13 @@ public record JobDefinition(
             @Stored("mayRunServers") boolean mayRunServers,
             @Stored("backupId") @Nullable String backupId,
             @Stored("peerEpoch") @Nullable Long peerEpoch,
-            @Stored("splitBrainRisk") boolean splitBrainRisk) {
+            @Stored("splitBrainRisk") boolean splitBrainRisk,
+            @Stored("jobDependencies") List<String> jobDependencies) {
+        public Group {
+            // Jobs of releases before 0.4.0 lack them.
+            jobDependencies = requireNonNullElse(jobDependencies, List.of());
+        }
+
         public Group(
                 String name,
                 @Nullable Long epoch,
@@ -49,7 +58,7 @@ public record JobDefinition(
                 @Nullable PlannedCustody planned,
                 boolean mayRunServers,
                 @Nullable String backupId) {
-            this(name, epoch, requestRecordCount, planned, mayRunServers, backupId, null, false);
+            this(name, epoch, requestRecordCount, planned, mayRunServers, backupId, null, false, List.of());
         }
 
         public Group(String name, @Nullable Long epoch, long requestRecordCount) {
@@ -66,7 +75,21 @@ public record JobDefinition(
                     mayRunServers,
                     backupId,
                     newPeerEpoch == null ? peerEpoch : newPeerEpoch,
-                    splitBrainRisk);
+                    splitBrainRisk,
+                    jobDependencies);
+        }
+
+        public Group withJobDependencies(List<String> groupNames) {
+            return new Group(
+                    name,
+                    epoch,
+                    requestRecordCount,
+                    planned,
+                    mayRunServers,
+                    backupId,
+                    peerEpoch,
+                    splitBrainRisk,
+                    groupNames);
         }
     }
 }

@@ -7,8 +7,10 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
+import dev.custody.model.NameLists;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.Failpoint;
 import java.time.Duration;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A queued group is first asked for its term, and for the end of any step in the peer that precedes it. While it has no primary it therefore stays queued, instead of being
  * dispatched in a term that is about to end. A command is sent once, after its dispatch is in the log; if the answer is
  * lost, the attempt is aborted.
+ *
+ * <p>In a job that stops servers, a group stays queued until its dependants have stopped theirs.
  */
 final class JobRunner {
     static final int WINDOW_SIZE = 512;
@@ -41,6 +45,9 @@ final class JobRunner {
 
     /** A dispatched group keeps its slot while it stops its servers, and loses it only if it seems stuck. */
     private static final long RUNNING_SLOT_MILLIS = 60_000;
+
+    /** A dependant that takes longer, as one without a primary does, no longer delays the stop of its dependencies. */
+    private static final long DEPENDANT_TIMEOUT_MILLIS = 300_000;
 
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
@@ -76,6 +83,8 @@ final class JobRunner {
         TERM_KNOWN,
         COMMAND_SENT,
         ABORT_SENT,
+        /** The command has acted, and the servers that it starts are not ready yet. */
+        AWAITING_SERVERS,
         ANSWERED
     }
 
@@ -100,7 +109,8 @@ final class JobRunner {
 
         boolean holdsSlot(GroupProgress group, long nowMillis) {
             long slotMillis = group.getOutcome() == Outcome.RUNNING ? RUNNING_SLOT_MILLIS : QUEUED_SLOT_MILLIS;
-            return phase == Phase.TERM_KNOWN || nowMillis - startMillis < slotMillis;
+            return phase == Phase.TERM_KNOWN
+                    || (phase != Phase.AWAITING_SERVERS && nowMillis - startMillis < slotMillis);
         }
 
         void cancelCall() {
@@ -119,6 +129,7 @@ final class JobRunner {
     private final Map<Integer, Task> tasks = new TreeMap<>();
     private final ReprotectionPoller poller;
     private @Nullable Job job;
+    private @Nullable JobOrder order;
     private boolean syncing;
 
     JobRunner(String requestId, int generation, Owner owner, GroupClient groupClient, EventLoop loop) {
@@ -230,15 +241,61 @@ final class JobRunner {
             }
             Task task = tasks.get(groupIndex);
             if (task == null || task.phase == Phase.TERM_LATE) {
-                if (group.getOutcome() == Outcome.QUEUED && freeSlotCount <= 0) {
+                if (group.getOutcome() == Outcome.QUEUED
+                        && (freeSlotCount <= 0 || awaitsDependant(storedJob, groupIndex, nowMillis))) {
                     tasks.remove(groupIndex);
                     continue;
                 }
                 task = assignSlot(groupIndex, group, nowMillis);
+
                 freeSlotCount--;
             }
             advanceTask(storedJob, groupIndex, task);
         }
+    }
+
+    private List<Integer> listDependants(Job storedJob, int groupIndex) {
+        if (order == null) {
+            order = new JobOrder(storedJob.definition());
+        }
+        return order.listDependants(storedJob.getGroupName(groupIndex));
+    }
+
+    /** A dependant without a task waits for a slot or for its own dependants, which both end. */
+    private boolean awaitsDependant(Job storedJob, int groupIndex, long nowMillis) {
+        return listDependants(storedJob, groupIndex).stream().anyMatch(dependantIndex -> {
+            Task task = tasks.get(dependantIndex);
+            return findResult(storedJob, dependantIndex) == null
+                    && (task == null || task.phase != Phase.AWAITING_SERVERS)
+                    && !hasTimedOut(task, nowMillis);
+        });
+    }
+
+    private static boolean hasTimedOut(@Nullable Task task, long nowMillis) {
+        return task != null
+                && task.phase != Phase.AWAITING_SERVERS
+                && nowMillis - task.startMillis >= DEPENDANT_TIMEOUT_MILLIS;
+    }
+
+    private @Nullable CommandResult findResult(Job storedJob, int groupIndex) {
+        GroupProgress group = storedJob.groups().get(groupIndex);
+        Task task = tasks.get(groupIndex);
+        return group.isFinished() ? group.result() : task == null ? null : task.answer;
+    }
+
+    private String describeUnstoppedDependants(Job storedJob, int groupIndex) {
+        List<String> names = listDependants(storedJob, groupIndex).stream()
+                .filter(dependantIndex -> {
+                    CommandResult result = findResult(storedJob, dependantIndex);
+                    return result == null
+                            ? hasTimedOut(tasks.get(dependantIndex), loop.getMonotonicMillis())
+                            : result.outcome() != Outcome.DONE && result.reason() != RefusalReason.SERVERS_NOT_RUNNING;
+                })
+                .map(storedJob::getGroupName)
+                .toList();
+        return names.isEmpty()
+                ? ""
+                : "; it went ahead of dependants that were not done: " + NameLists.abbreviateNames(names);
     }
 
     private long countFreeSlots(Job storedJob, long nowMillis) {
@@ -269,7 +326,7 @@ final class JobRunner {
     private void advanceTask(Job storedJob, int groupIndex, Task task) {
         GroupProgress group = storedJob.groups().get(groupIndex);
         String groupName = storedJob.getGroupName(groupIndex);
-        if (task.phase == Phase.ANSWERED || task.phase == Phase.ABORT_SENT) {
+        if (task.phase == Phase.ANSWERED || task.phase == Phase.ABORT_SENT || task.phase == Phase.AWAITING_SERVERS) {
             return;
         }
         if (group.getOutcome() == Outcome.QUEUED) {
@@ -289,7 +346,7 @@ final class JobRunner {
                     task,
                     Phase.ABORT_SENT,
                     storedJob.createAbort(groupIndex),
-                    reply -> recordAnswer(task, reply.result()));
+                    reply -> handleReply(storedJob, groupIndex, task, reply));
         } else if (!task.commandSent) {
             task.commandSent = true;
             callGroup(
@@ -297,7 +354,20 @@ final class JobRunner {
                     task,
                     Phase.COMMAND_SENT,
                     storedJob.createCommand(groupIndex, group.term(), false),
-                    reply -> recordAnswer(task, reply.result()));
+                    reply -> handleReply(storedJob, groupIndex, task, reply));
+        }
+    }
+
+    private void handleReply(Job storedJob, int groupIndex, Task task, GroupReply.Command reply) {
+        if (reply.awaitsServers()) {
+            callGroup(
+                    storedJob.getGroupName(groupIndex),
+                    task,
+                    Phase.AWAITING_SERVERS,
+                    storedJob.createServerWait(groupIndex, reply.result()),
+                    finalReply -> recordAnswer(groupIndex, task, finalReply.result()));
+        } else {
+            recordAnswer(groupIndex, task, reply.result());
         }
     }
 
@@ -325,11 +395,14 @@ final class JobRunner {
                 loop);
     }
 
-    private static void recordAnswer(Task task, CommandResult result) {
+    private void recordAnswer(int groupIndex, Task task, CommandResult result) {
         String message = result.message().length() <= MAX_MESSAGE_LENGTH
                 ? result.message()
                 : result.message().substring(0, MAX_MESSAGE_LENGTH) + "...";
-        task.answer = result.withMessage(message);
+        task.answer = result.withMessage(
+                result.outcome() == Outcome.DONE
+                        ? message + describeUnstoppedDependants(requireNonNull(job), groupIndex)
+                        : message);
         task.phase = Phase.ANSWERED;
     }
 }

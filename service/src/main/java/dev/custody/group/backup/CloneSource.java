@@ -21,6 +21,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.ServerSpec;
 import dev.custody.replication.Catalog;
 import dev.custody.storage.Layers;
@@ -29,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates another group from one of this group's backups or, for a drill, from a standby's snapshot. The source is
@@ -60,10 +62,11 @@ public final class CloneSource {
                 target.startServers(),
                 false,
                 force);
-        beginClone(run, clone, backup.layout());
+        beginClone(run, clone, backup.layout(), null);
     }
 
-    public void startDrill(AttemptRun run, JobTarget target, boolean force) {
+    /** {@code standbyAgeMillis} is the age of the newest snapshot. */
+    public void startDrill(AttemptRun run, JobTarget target, boolean force, @Nullable Long standbyAgeMillis) {
         GroupState state = context.getProposed();
         StoredBackup point = target.backupId() == null ? null : state.findBackup(target.backupId());
         Layout layout = point != null
@@ -80,7 +83,16 @@ public final class CloneSource {
                             target.startServers(),
                             false,
                             force),
-                    requireNonNull(layout));
+                    requireNonNull(layout),
+                    RecoveryTimeline.createForDrillOrigin(
+                            run.attempt().requestId(),
+                            run.attempt().jobDependencies(),
+                            point == null
+                                    ? standbyAgeMillis
+                                    : Long.valueOf(Math.max(
+                                            0,
+                                            context.getLoop().getWallClockMillis()
+                                                    - point.label().sealTimeMillis()))));
         }
     }
 
@@ -102,7 +114,8 @@ public final class CloneSource {
         }
     }
 
-    private void beginClone(AttemptRun run, BackupTable.Clone clone, Layout layout) {
+    private void beginClone(
+            AttemptRun run, BackupTable.Clone clone, Layout layout, @Nullable RecoveryTimeline timeline) {
         if (run.attempt().dryRun()) {
             Consumer<CommandResult> answer =
                     result -> run.finish(describeResult(clone, result), GroupCommand.CloseAttempt::new);
@@ -122,7 +135,7 @@ public final class CloneSource {
             run.finish(
                     CommandResults.createRunning("creating group " + clone.groupName(), getEpoch()),
                     entry -> new GroupCommand.BeginClone(
-                            entry, clone, context.getRegions().localRegion()));
+                            entry, clone, context.getRegions().localRegion(), timeline));
         }
     }
 
@@ -205,7 +218,9 @@ public final class CloneSource {
                 operator,
                 context.getGroupName(),
                 clone.backupId(),
-                new Layout(source.withServers(clone.groupName(), servers), layout.diskNames()),
+                new Layout(
+                        source.withServers(clone.groupName(), servers).withStartAfter(listDrillDependencies(clone)),
+                        layout.diskNames()),
                 dryRun,
                 dryRun
                         ? Integer.MAX_VALUE
@@ -213,6 +228,16 @@ public final class CloneSource {
                                 .attemptNumber(),
                 clone.force(),
                 dataBytes);
+    }
+
+    /** A drill waits only for the other drills of its job, and never for a production group. */
+    private List<String> listDrillDependencies(BackupTable.Clone clone) {
+        RecoveryTimeline timeline = context.getCommitted().getTimelines().findLatest(clone.requestId());
+        return timeline == null || !Names.isDrillName(clone.groupName())
+                ? List.of()
+                : timeline.jobDependencies().stream()
+                        .map(Names::formatDrillName)
+                        .toList();
     }
 
     private long countDataBytes(String backupId) {

@@ -18,6 +18,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RefusalReason;
 import java.util.List;
 import java.util.Locale;
@@ -110,7 +111,14 @@ public final class FailoverSource {
         run.finish(
                 CommandResults.createRunning(CommandResults.describeUnstopped(unstoppedServers), getEpoch())
                         .withDowntime(stopMillis),
-                entry -> new GroupCommand.Release(entry, context.generateId()));
+                entry -> new GroupCommand.Release(
+                        entry,
+                        context.generateId(),
+                        RecoveryTimeline.createForRelease(
+                                entry.requestId(),
+                                run.attempt().jobDependencies(),
+                                entry.timeMillis() - stopMillis,
+                                entry.timeMillis())));
     }
 
     private boolean isOwner(AttemptRun run) {

@@ -11,6 +11,8 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
 import dev.custody.model.JobAction;
+import dev.custody.model.RecoveryTimeline;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The standby's side of a planned failover: takes over once it holds the final snapshot of a release that asks it to. */
@@ -35,7 +37,7 @@ public final class FailoverTarget {
             CustodyRecord release = findCompleteRelease();
             if (release != null && report != null && report.record().custody().equals(release)) {
                 UnmanagedClientCheck.clearUnguardedWriters(context);
-                takeOver(release);
+                takeOver(release, report.timeline());
             }
         });
     }
@@ -53,7 +55,7 @@ public final class FailoverTarget {
         return isComplete ? peer : null;
     }
 
-    private void takeOver(CustodyRecord release) {
+    private void takeOver(CustodyRecord release, @Nullable RecoveryTimeline peerTimeline) {
         GroupState state = context.getProposed();
         long epoch = state.getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
         // Each region has its own request IDs, and an unrelated request must keep its entry. No job's ID has a slash.
@@ -67,6 +69,12 @@ public final class FailoverTarget {
                 requireNonNull(release.failoverOperator()),
                 context.getLoop().getWallClockMillis(),
                 CommandResults.createDone("active at epoch " + epoch + RequestTable.PEER_FAILOVER_SUFFIX, epoch));
-        context.propose(new GroupCommand.TakeOver(entry, context.generateId(), null, true));
+        var timeline = RecoveryTimeline.createForActivation(
+                release.requestId(),
+                epoch,
+                peerTimeline == null ? List.of() : peerTimeline.jobDependencies(),
+                0L,
+                entry.timeMillis());
+        context.propose(new GroupCommand.TakeOver(entry, context.generateId(), null, true, timeline));
     }
 }

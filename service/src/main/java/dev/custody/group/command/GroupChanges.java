@@ -49,6 +49,7 @@ public final class GroupChanges {
     private final ChangeRules rules;
     private final GroupMirror mirror;
     private final ServerControl servers;
+    private final ServerStartup startup;
     private final CloneSource clones;
     private final GroupBackups backups;
     private final UnmanagedClientCheck clientCheck;
@@ -58,6 +59,7 @@ public final class GroupChanges {
             PrimaryContext context,
             GroupMirror mirror,
             ServerControl servers,
+            ServerStartup startup,
             CloneSource clones,
             GroupBackups backups,
             UnmanagedClientCheck clientCheck) {
@@ -65,6 +67,7 @@ public final class GroupChanges {
         this.rules = new ChangeRules(context);
         this.mirror = mirror;
         this.servers = servers;
+        this.startup = startup;
         this.clones = clones;
         this.backups = backups;
         this.clientCheck = clientCheck;
@@ -110,7 +113,12 @@ public final class GroupChanges {
             case RESUME_MIRROR -> setPaused(run, false);
             case DELETE_GROUP, STOP_DRILL ->
                 deleteGroup(run, target.purge() || Names.isDrillName(context.getGroupName()));
-            case START_DRILL -> clones.startDrill(run, target, force);
+            case START_DRILL -> clones.startDrill(run, target, force, mirror.findSnapshotAgeMillis());
+            case START_SERVERS -> {
+                if (isAllowed(run, () -> rules.checkOwnership(run.attempt().expectedEpoch()))) {
+                    startup.startServers(run, force);
+                }
+            }
             case HOLD_BACKUP -> holdBackup(run, getBackup(target).label(), target);
             case UNHOLD_BACKUP ->
                 backups.getHolds().setHold(run, getBackup(target).label(), false, target.allCopies());

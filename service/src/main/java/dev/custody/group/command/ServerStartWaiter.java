@@ -1,6 +1,5 @@
 package dev.custody.group.command;
 
-import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.OtherGroups;
 import dev.custody.group.primary.PrimaryContext;
@@ -9,11 +8,13 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
+import dev.custody.mirror.PeerReport;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerCondition;
 import java.time.Duration;
@@ -22,21 +23,28 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Delays the result of a command that starts managed servers until they run, and makes it a failure if they do not. */
+/** Completes the result of a command that starts managed servers once they are ready, and makes it a failure if they are not. */
 public record ServerStartWaiter(
         PrimaryContext context, GroupMirror mirror, ServerControl servers, OtherGroups otherGroups) {
-    /** Exceeds the time for which a silent host delays the later servers. */
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+    /** Exceeds the time for which a silent host delays the later servers. It restarts while a server is {@code WAITING}. */
+    static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(4);
 
+    /** The peer announces its readiness, so only a failure is found by this poll. */
+    private static final long PEER_POLL_INTERVAL_MILLIS = 3_000;
+
+    /** {@code startupMillis} runs from the peer's takeover to its readiness, and is null outside a failover. */
+    private record ServerReport(
+            List<ServerCondition> conditions, @Nullable Long startupMillis) {}
+
     private interface ServerQuery {
         /** {@code callback} receives null if there is no answer. */
-        void listServersNotRunning(Consumer<@Nullable List<ServerCondition>> callback);
+        void readReport(Consumer<@Nullable ServerReport> callback);
     }
 
-    /** A plan's takeover does not wait, so that no server can hold up the plan's resync. */
+    /** Marks the replies that {@link #awaitServers} must complete. A plan's takeover has none, so that no server can hold up the plan's resync. */
     public Consumer<GroupReply> wrapResponder(GroupRequest<?> request, Consumer<GroupReply> respond) {
         if (request.isDiskRequest()) {
             return respond;
@@ -44,30 +52,34 @@ public record ServerStartWaiter(
         return switch (request) {
             case GroupRequest.TakeOver takeOver
             when !takeOver.attempt().dryRun() && takeOver.planned() == null ->
-                wrapResponder(takeOver.attempt().requestId(), JobAction.TAKEOVER, JobTarget.NONE, respond);
+                wrapResponder(JobAction.TAKEOVER, JobTarget.NONE, respond);
             case GroupRequest.Change change
-            when !change.attempt().dryRun() ->
-                wrapResponder(change.attempt().requestId(), change.action(), change.target(), respond);
-            case GroupRequest.AbortAttempt abort ->
-                wrapResponder(abort.requestId(), abort.action(), abort.target(), respond);
+            when !change.attempt().dryRun() -> wrapResponder(change.action(), change.target(), respond);
+            case GroupRequest.AbortAttempt abort -> wrapResponder(abort.action(), abort.target(), respond);
             default -> respond;
         };
     }
 
-    private Consumer<GroupReply> wrapResponder(
-            String requestId, JobAction action, JobTarget target, Consumer<GroupReply> respond) {
-        return reply -> {
-            CommandResult result = ((GroupReply.Command) reply).result();
-            ServerQuery query = result.outcome() == Outcome.DONE ? findQuery(action, target, result.epoch()) : null;
+    public void awaitServers(GroupRequest.AwaitServers request, Consumer<GroupReply> respond) {
+        CommandResult result = request.result();
+        context.getLog().runUnderLease(() -> {
+            ServerQuery query = findQuery(request.action(), request.target(), result);
             if (query == null) {
-                respond.accept(reply);
+                respond.accept(new GroupReply.Command(result));
             } else {
-                long deadlineMillis = context.getLoop().getMonotonicMillis() + START_TIMEOUT.toMillis();
                 pollServers(
                         query,
-                        deadlineMillis,
-                        conditions -> auditAndRespond(requestId, addConditions(result, conditions), respond));
+                        computeDeadlineMillis(),
+                        report -> auditAndRespond(request.requestId(), addReport(result, report), respond));
             }
+        });
+    }
+
+    private Consumer<GroupReply> wrapResponder(JobAction action, JobTarget target, Consumer<GroupReply> respond) {
+        return reply -> {
+            CommandResult result = ((GroupReply.Command) reply).result();
+            respond.accept(
+                    findQuery(action, target, result) == null ? reply : new GroupReply.Command(result, null, true));
         };
     }
 
@@ -89,14 +101,18 @@ public record ServerStartWaiter(
         }
     }
 
-    /** Returns null if the command, which ended at {@code epoch}, starts no server. */
-    private @Nullable ServerQuery findQuery(JobAction action, JobTarget target, long epoch) {
-        RegionCustody custody = context.getCommitted().getCustody();
+    /** Returns null if the command has started no server. */
+    private @Nullable ServerQuery findQuery(JobAction action, JobTarget target, CommandResult result) {
+        if (result.outcome() != Outcome.DONE) {
+            return null;
+        }
+        ServerQuery localQuery = servers.hasManagedServers()
+                ? callback -> callback.accept(new ServerReport(servers.listServersNotRunning(), null))
+                : null;
         return switch (action) {
             case TAKEOVER, RESTORE_IN_PLACE ->
-                custody.activeSinceEpoch() == epoch
-                        ? callback -> callback.accept(servers.listServersNotRunning())
-                        : null;
+                context.getCommitted().getCustody().activeSinceEpoch() == result.epoch() ? localQuery : null;
+            case START_SERVERS -> localQuery;
             case FAILOVER -> servers.hasManagedServers() ? this::queryPeer : null;
             case START_DRILL, RESTORE_AS_GROUP ->
                 target.startServers() ? callback -> queryClone(target, callback) : null;
@@ -104,43 +120,83 @@ public record ServerStartWaiter(
         };
     }
 
-    private void queryPeer(Consumer<@Nullable List<ServerCondition>> callback) {
-        mirror.readFreshReport(
-                QUERY_TIMEOUT, report -> callback.accept(report == null ? null : report.serversNotRunning()));
+    private void queryPeer(Consumer<@Nullable ServerReport> callback) {
+        queryPeer(context.getLoop().getMonotonicMillis() + PEER_POLL_INTERVAL_MILLIS, callback);
     }
 
-    private void queryClone(JobTarget target, Consumer<@Nullable List<ServerCondition>> callback) {
+    private void queryPeer(long pollMillis, Consumer<@Nullable ServerReport> callback) {
+        if (context.isStopped()) {
+            return;
+        }
+        PeerReport lastReport = mirror.findPeerReport();
+        if (lastReport != null
+                && mayStillStart(lastReport.serversNotRunning())
+                && context.getLoop().getMonotonicMillis() < pollMillis) {
+            context.getLoop().schedule(POLL_INTERVAL, () -> queryPeer(pollMillis, callback));
+            return;
+        }
+        mirror.readFreshReport(
+                QUERY_TIMEOUT,
+                report -> callback.accept(
+                        report == null
+                                ? null
+                                : new ServerReport(report.serversNotRunning(), measureStartup(report.timeline()))));
+    }
+
+    private static @Nullable Long measureStartup(@Nullable RecoveryTimeline timeline) {
+        if (timeline == null
+                || timeline.activeMillis() == null
+                || timeline.startup().readyMillis() == null) {
+            return null;
+        }
+        return Math.max(0, timeline.startup().readyMillis() - timeline.activeMillis());
+    }
+
+    private void queryClone(JobTarget target, Consumer<@Nullable ServerReport> callback) {
         otherGroups.callGroup(
                 target.newGroup() == null ? Names.formatDrillName(context.getGroupName()) : target.newGroup(),
                 new GroupRequest.GetQuickStatus(),
                 QUERY_TIMEOUT,
-                status -> callback.accept(status.serversNotRunning()),
+                status -> callback.accept(new ServerReport(status.serversNotRunning(), null)),
                 () -> callback.accept(null));
     }
 
-    private void pollServers(
-            ServerQuery query, long deadlineMillis, Consumer<@Nullable List<ServerCondition>> callback) {
+    private void pollServers(ServerQuery query, long deadlineMillis, Consumer<@Nullable ServerReport> callback) {
         if (context.isStopped()) {
             return;
         }
-        query.listServersNotRunning(conditions -> {
-            boolean isPending = conditions == null || conditions.stream().anyMatch(ServerCondition::mayStillStart);
-            if (isPending && context.getLoop().getMonotonicMillis() < deadlineMillis) {
-                context.getLoop().schedule(POLL_INTERVAL, () -> pollServers(query, deadlineMillis, callback));
+        query.readReport(report -> {
+            boolean isWaiting = report != null
+                    && report.conditions().stream().anyMatch(server -> server.state() == ServerCondition.State.WAITING);
+            long nextDeadlineMillis = isWaiting ? computeDeadlineMillis() : deadlineMillis;
+            if ((report == null || mayStillStart(report.conditions()))
+                    && context.getLoop().getMonotonicMillis() < nextDeadlineMillis) {
+                context.getLoop().schedule(POLL_INTERVAL, () -> pollServers(query, nextDeadlineMillis, callback));
             } else {
-                callback.accept(conditions);
+                callback.accept(report);
             }
         });
     }
 
-    private static CommandResult addConditions(CommandResult result, @Nullable List<ServerCondition> conditions) {
-        if (conditions != null && conditions.isEmpty()) {
-            return result;
+    private long computeDeadlineMillis() {
+        return context.getLoop().getMonotonicMillis() + START_TIMEOUT.toMillis();
+    }
+
+    private static boolean mayStillStart(List<ServerCondition> conditions) {
+        return conditions.stream().anyMatch(ServerCondition::mayStillStart);
+    }
+
+    /** A failure has no downtime, because that has not ended. */
+    private static CommandResult addReport(CommandResult result, @Nullable ServerReport report) {
+        if (report != null && report.conditions().isEmpty()) {
+            return result.downtimeMillis() == null || report.startupMillis() == null
+                    ? result
+                    : result.withDowntime(result.downtimeMillis() + report.startupMillis());
         }
 
-        String problem = conditions == null
+        String problem = report == null
                 ? "no report on the servers arrived within %d s".formatted(START_TIMEOUT.toSeconds())
-                : conditions.stream()
+                : report.conditions().stream()
                         .map(ServerCondition::formatText)
                         .collect(Collectors.joining(", ", "not running: ", ""));
         return new CommandResult(
@@ -149,7 +205,6 @@ public record ServerStartWaiter(
                 result.message() + "; " + problem,
                 result.epoch(),
                 result.peerTakeoverId(),
-                result.backupId(),
-                result.downtimeMillis());
+                result.backupId());
     }
 }

@@ -18,6 +18,7 @@ import dev.custody.mirror.Snapshot;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.model.RecoveryTimeline;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,20 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
         String backupId = backup == null ? null : backup.label().id();
         run.finish(
                 describeResult(epoch),
-                entry -> new GroupCommand.TakeOver(entry, context.generateId(), backupId, mirror.isPeerReachable()));
+                entry -> new GroupCommand.TakeOver(
+                        entry, context.generateId(), backupId, mirror.isPeerReachable(), createTimeline(run, epoch)));
+    }
+
+    private @Nullable RecoveryTimeline createTimeline(AttemptRun run, long epoch) {
+        if (getCustody().current().isActive()) {
+            return null;
+        }
+        return RecoveryTimeline.createForActivation(
+                run.attempt().requestId(),
+                epoch,
+                run.attempt().jobDependencies(),
+                getCustody().current().isStandby() ? mirror.findSnapshotAgeMillis() : Long.valueOf(0),
+                context.getLoop().getWallClockMillis());
     }
 
     private RecoverySource getSource() {

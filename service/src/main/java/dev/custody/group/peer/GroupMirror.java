@@ -339,6 +339,11 @@ public final class GroupMirror {
         }
     }
 
+    /** See {@link StandbyCompleteness#findSnapshotAgeMillis}. */
+    public @Nullable Long findSnapshotAgeMillis() {
+        return completeness.findSnapshotAgeMillis();
+    }
+
     /** See {@link StandbyCompleteness#describeCompleteness}. */
     public String describeCompleteness() {
         return completeness.describeCompleteness();

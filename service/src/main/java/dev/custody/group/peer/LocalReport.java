@@ -17,6 +17,7 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.SnapshotChain.Staging;
 import dev.custody.model.Backup;
 import dev.custody.model.Protection;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.storage.Layers;
 import java.util.List;
 import java.util.Objects;
@@ -44,12 +45,14 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
             @Nullable UUID offeredCopyId,
             @Nullable Backup offeredLabel,
             CopyProgress.@Nullable State incomingCopyState,
-            List<UUID> formerBranchIds) {}
+            List<UUID> formerBranchIds,
+            RecoveryTimeline.@Nullable Startup startup) {}
 
     Announcement buildAnnouncement() {
         GroupState state = context.getCommitted();
         CopyOffer offer = mirror.getCopyQueue().buildOffer();
         CopyProgress progress = mirror.getReceiver().describeCopyProgress();
+        RecoveryTimeline timeline = state.findActiveTimeline();
         return new Announcement(
                 state.getCustody().current(),
                 state.getCustody().epochFloor(),
@@ -69,14 +72,15 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 offer == null ? null : offer.copyId(),
                 offer == null ? null : offer.label(),
                 progress == null ? null : progress.state(),
-                state.getBranch().listFormerBranchIds());
+                state.getBranch().listFormerBranchIds(),
+                timeline == null ? null : timeline.startup());
     }
 
     PeerReport buildReport() {
         return buildReport(false);
     }
 
-    /** The list of hosts grows with the region, so only the answer to a command has it. */
+    /** The list of hosts grows with the region, so only the answer to a command has it, and the latest timeline. */
     PeerReport buildReport(boolean includesHosts) {
         GroupState state = context.getCommitted();
         DeltaReceiver receiver = mirror.getReceiver();
@@ -114,7 +118,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         : List.of(),
                 receiver.computeMaxFreeingDeltaBytes(),
                 new StateLimits(context).findHighUsage(),
-                isTakeoverPending());
+                isTakeoverPending(),
+                includesHosts ? state.getTimelines().findLatest() : null);
     }
 
     private boolean isTakeoverPending() {

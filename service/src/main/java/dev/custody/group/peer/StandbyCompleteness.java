@@ -4,6 +4,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.Snapshot;
 import java.time.Instant;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,25 @@ final class StandbyCompleteness {
         return state.getCompleteUntilMillis() > snapshotMillis
                 ? "at %s by a clock of {local}".formatted(Instant.ofEpochMilli(state.getCompleteUntilMillis()))
                 : "at %s by a clock of {peer}".formatted(Instant.ofEpochMilli(snapshotMillis));
+    }
+
+    /** Returns the age of that time, from the wall clocks if this primary has no evidence, or null without a snapshot. */
+    @Nullable
+    Long findSnapshotAgeMillis() {
+        GroupState state = context.getProposed();
+        Snapshot newest = state.getChain().getNewest().snapshot();
+        if (newest.isInitial()) {
+            return null;
+        }
+        if (state.getCustody().holdsFinalSnapshot(newest.id())) {
+            return 0L;
+        }
+        return confirmedMillis != null
+                ? measureAgeMillis(confirmedMillis)
+                : Math.max(
+                        0,
+                        context.getLoop().getWallClockMillis()
+                                - Math.max(newest.timeMillis(), state.getCompleteUntilMillis()));
     }
 
     /** The peer made {@code answer} under its lease, for a query that was first sent {@code queryAgeMillis} ago. */

@@ -25,12 +25,18 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     private final long epoch;
     private final long moveIndex;
     private final Supplier<@Nullable List<String>> stopRequestIds;
+    private final Runnable reportListener;
 
     /** Cached, because the supervisor asks on every tick. */
     private OwnerTable table = OwnerTable.EMPTY;
 
     /** {@code stopRequestIds} supplies the requests that wait for the plan, or null if it may begin no further stop. */
-    PrimaryOwnerLog(PrimaryContext context, long epoch, Supplier<@Nullable List<String>> stopRequestIds) {
+    PrimaryOwnerLog(
+            PrimaryContext context,
+            long epoch,
+            Supplier<@Nullable List<String>> stopRequestIds,
+            Runnable reportListener) {
+        this.reportListener = reportListener;
         this.context = context;
         this.epoch = epoch;
         this.moveIndex = context.getCommitted().getHandovers().getMoveIndex();
@@ -115,6 +121,11 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     @Override
     public boolean hasServerMoved() {
         return context.getCommitted().getHandovers().getMoveIndex() != moveIndex;
+    }
+
+    @Override
+    public void handleChangedReport() {
+        reportListener.run();
     }
 
     @Override

@@ -7,14 +7,18 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.Handovers;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,7 @@ public final class ServerControl {
 
     private final PrimaryContext context;
     private final ServerSupervisor supervisor;
+    private final Runnable reportListener;
     private final long initialEpoch;
     private final long peerWaitEndMillis;
     private final List<StopRequest> stopRequests = new ArrayList<>();
@@ -45,7 +50,18 @@ public final class ServerControl {
     /** {@link Handovers#getMoveIndex} when {@link #order} was issued. */
     private long orderedMoveIndex;
 
-    public ServerControl(PrimaryContext context, ServerSupervisor supervisor) {
+    /** How the servers are listed until the wait for their dependencies has ended. */
+    private DependencyStatus dependencyStatus = DependencyStatus.INITIAL;
+
+    /** {@code state} is {@code WAITING} or {@code BLOCKED}. */
+    public record DependencyStatus(ServerCondition.State state, String message) {
+        public static final DependencyStatus INITIAL =
+                new DependencyStatus(ServerCondition.State.WAITING, "waiting for the groups in start_after");
+    }
+
+    /** {@code reportListener} runs when a host's report on the servers has changed. */
+    public ServerControl(PrimaryContext context, ServerSupervisor supervisor, Runnable reportListener) {
+        this.reportListener = reportListener;
         this.context = context;
         this.supervisor = supervisor;
         this.initialEpoch = context.getCommitted().getCustody().current().epoch();
@@ -93,7 +109,9 @@ public final class ServerControl {
         } else if (allowsServers(proposed) && proposed.activeSinceEpoch() == committed.activeSinceEpoch()) {
             long epoch = committed.current().epoch();
             boolean awaitsPeer = epoch == initialEpoch && !peerReachable && nowMillis < peerWaitEndMillis;
-            Goal goal = awaitsPeer || proposed.getPeerEpoch() > epoch ? Goal.UNCHANGED : Goal.RUNNING;
+            Goal goal = awaitsPeer || context.getCommitted().awaitsDependencies() || proposed.getPeerEpoch() > epoch
+                    ? Goal.UNCHANGED
+                    : Goal.RUNNING;
             Order expectedOrder = new Order(goal, committed.activeSinceEpoch(), servers, context.getHomeNode());
             if (!expectedOrder.equals(order)) {
                 issueOrder(expectedOrder);
@@ -108,23 +126,57 @@ public final class ServerControl {
         if (servers.isEmpty() || !allowsServers(custody) || !stopRequests.isEmpty()) {
             return List.of();
         }
+        if (context.getCommitted().awaitsDependencies()) {
+            return describeServers((name, host) ->
+                    new ServerCondition(name, host, dependencyStatus.state(), dependencyStatus.message()));
+        }
         if (order == null
                 || order.epoch() != custody.activeSinceEpoch()
                 || !order.servers().equals(servers)) {
-            String region = context.getRegions().localRegion();
-            return servers.stream()
-                    .map(server -> ServerCondition.createUnreported(
-                            server.name(), server.chooseHost(region, context.getHomeNode())))
-                    .toList();
+            return describeServers(ServerCondition::createUnreported);
         }
 
         boolean hasNewerPeer = custody.getPeerEpoch() > custody.current().epoch();
+        RecoveryTimeline timeline = context.getCommitted().findActiveTimeline();
+        if ((timeline == null || timeline.startup().readyMillis() == null) && areServersReady()) {
+            // Whoever learns that the servers are ready must find the time of that in the log.
+            return describeServers(
+                    (name, host) -> new ServerCondition(name, host, ServerCondition.State.PENDING, "starting"));
+        }
         return supervisor.listServersNotRunning(context.getGroupId()).stream()
                 .map(server -> server.state() == ServerCondition.State.STOPPED && !hasNewerPeer
                         ? new ServerCondition(
                                 server.name(), server.host(), ServerCondition.State.PENDING, "waiting to be started")
                         : server)
                 .toList();
+    }
+
+    /** Returns whether the hosts report all managed servers of the present activation as ready. */
+    public boolean areServersReady() {
+        return isRunningAllowed()
+                && order != null
+                && order.goal() == Goal.RUNNING
+                && order.epoch() == context.getCommitted().getCustody().activeSinceEpoch()
+                && order.servers().equals(listManagedServers())
+                && supervisor.listServersNotRunning(context.getGroupId()).isEmpty();
+    }
+
+    /** Returns whether the region is active, and no command stops the servers. */
+    public boolean isRunningAllowed() {
+        return allowsServers(context.getCommitted().getCustody())
+                && allowsServers(context.getProposed().getCustody())
+                && stopRequests.isEmpty();
+    }
+
+    public void setDependencyStatus(DependencyStatus status) {
+        dependencyStatus = status;
+    }
+
+    /** Returns the host of each managed server, by server name. */
+    public Map<String, String> mapHosts() {
+        Map<String, String> hosts = new TreeMap<>();
+        listManagedServers().forEach(server -> hosts.put(server.name(), getHost(server, context.getCommitted())));
+        return hosts;
     }
 
     public RegionHosts describeHosts() {
@@ -178,6 +230,12 @@ public final class ServerControl {
         }
     }
 
+    private List<ServerCondition> describeServers(BiFunction<String, String, ServerCondition> describeServerOnHost) {
+        return listManagedServers().stream()
+                .map(server -> describeServerOnHost.apply(server.name(), getHost(server, context.getCommitted())))
+                .toList();
+    }
+
     private static boolean allowsServers(RegionCustody custody) {
         return custody.current().isActive() && custody.demotion() == null;
     }
@@ -195,7 +253,9 @@ public final class ServerControl {
                 newOrder.servers(),
                 context.getHomeNode());
         supervisor.applyPlan(
-                plan, new PrimaryOwnerLog(context, plan.epoch(), () -> findStopRequestIds(plan.goal())), stopResult -> {
+                plan,
+                new PrimaryOwnerLog(context, plan.epoch(), () -> findStopRequestIds(plan.goal()), reportListener),
+                stopResult -> {
                     if (plan.sequence() == sequence) {
                         List<StopRequest> requests = List.copyOf(stopRequests);
                         stopRequests.clear();

@@ -85,6 +85,9 @@ public interface ServerSupervisor {
         /** Returns whether a server has moved since the plan was made, so that the plan is about to be replaced. */
         boolean hasServerMoved();
 
+        /** Is called when the result of {@link #listServersNotRunning} may have changed. */
+        void handleChangedReport();
+
         /** Runs {@code callback} only if this node is still the group's primary after this call. */
         void confirmTerm(Runnable callback);
     }
@@ -99,6 +102,8 @@ public interface ServerSupervisor {
     void withdrawPlan(UUID groupId);
 
     List<RegionHosts.Host> listRegionHosts();
+
+    Hooks getHooks();
 
     /** Returns whether the plan has a host that runs, or may run, one of the group's servers. */
     boolean hasHosts(UUID groupId);

@@ -151,7 +151,7 @@ public record StateLimits(PrimaryContext context) {
                 "changes that the audit trail has not stored",
                 "check `custody status`, and repeat this command");
         return switch (action) {
-            case DELETE_BACKUP, DELETE_GROUP, STOP_DRILL, CLEAR_ATTACHMENTS -> null;
+            case DELETE_BACKUP, DELETE_GROUP, STOP_DRILL, CLEAR_ATTACHMENTS, START_SERVERS -> null;
             case RESTORE_AS_GROUP, START_DRILL ->
                 refusal != null
                         ? refusal

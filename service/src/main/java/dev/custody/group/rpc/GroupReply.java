@@ -89,7 +89,8 @@ public sealed interface GroupReply {
             @Wire(28) long storedBytes,
             @Wire(29) long nextDeltaBytes,
             @Wire(131) @Nullable RecoveryPointStatus recoveryPoints,
-            @Wire(60) RequestRates rates)
+            @Wire(60) RequestRates rates,
+            @Wire(500) List<String> startAfter)
             implements GroupReply {}
 
     /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */
@@ -243,11 +244,49 @@ public sealed interface GroupReply {
         }
     }
 
-    /** {@code demand} is null except in the dry run of a copy that fits by itself. */
+    /**
+     * @param groupNames this group, and then the chain of dependencies that it waits for
+     * @param cause why the last of them is not ready
+     */
+    @Wire(501)
+    record Readiness(
+            @Wire(1) State state,
+            @Wire(2) List<String> groupNames,
+            @Wire(3) String cause) implements GroupReply {
+        public enum State {
+            @Wire(1)
+            READY,
+            /** It is in a wait that has its own timeout. */
+            @Wire(2)
+            WAITING,
+            /** It is not active, does not answer, or its hosts have not reported. */
+            @Wire(3)
+            PENDING,
+            @Wire(4)
+            FAILED,
+            @Wire(5)
+            DELETED,
+            @Wire(6)
+            READY_IN_PEER,
+            /** The peer region answers, and holds custody. */
+            @Wire(7)
+            PENDING_IN_PEER
+        }
+    }
+
+    /**
+     * @param demand null except in the dry run of a copy that fits by itself
+     * @param awaitsServers whether the result becomes final only through {@link GroupRequest.AwaitServers}
+     */
     @Wire(8)
     record Command(
             @Wire(1) CommandResult result,
-            @Wire(2) @Nullable SpaceDemand demand) implements GroupReply {
+            @Wire(2) @Nullable SpaceDemand demand,
+            @Wire(500) boolean awaitsServers) implements GroupReply {
+        public Command(CommandResult result, @Nullable SpaceDemand demand) {
+            this(result, demand, false);
+        }
+
         public Command(CommandResult result) {
             this(result, null);
         }

@@ -1,6 +1,7 @@
 package dev.custody.group.rpc;
 
 import dev.custody.mirror.Layout;
+import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -118,6 +119,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * @param term the group's term when the attempt was dispatched; the attempt is aborted if a failover has followed
      * @param expectedEpoch the local epoch when the request was first submitted
      * @param requestRecordCount that of the group's status at the same time
+     * @param jobDependencies the groups in {@code start_after} that belong to the same job
      */
     record Attempt(
             @Wire(1) String requestId,
@@ -126,7 +128,32 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(4) long expectedEpoch,
             @Wire(5) long requestRecordCount,
             @Wire(6) String operator,
-            @Wire(7) boolean dryRun) {}
+            @Wire(7) boolean dryRun,
+            @Wire(500) List<String> jobDependencies) {
+        public Attempt(
+                String requestId,
+                int number,
+                long term,
+                long expectedEpoch,
+                long requestRecordCount,
+                String operator,
+                boolean dryRun) {
+            this(requestId, number, term, expectedEpoch, requestRecordCount, operator, dryRun, List.of());
+        }
+    }
+
+    /** Follows a reply with {@link GroupReply.Command#awaitsServers}. Answers with {@code result} once the servers are ready, or with a failure. */
+    @Wire(500)
+    record AwaitServers(
+            @Wire(1) String requestId,
+            @Wire(2) JobAction action,
+            @Wire(3) JobTarget target,
+            @Wire(4) CommandResult result)
+            implements GroupRequest<GroupReply.Command> {}
+
+    /** Asks a group in the caller's {@code start_after} whether it is ready. Without {@code queriesPeer}, a standby answers from the peer's last report. */
+    @Wire(501)
+    record GetReadiness(@Wire(1) boolean queriesPeer) implements GroupRequest<GroupReply.Readiness> {}
 
     /**
      * Like {@link GetQuickStatus}, but first waits for a step in the peer region: the takeover that {@code planned} names, or the copy

@@ -77,6 +77,7 @@ public record AuditedChange(
                                         .formatted(keep.peerRegion(), keep.backupId()));
             case GroupCommand.CreateRecoveryPoint point ->
                 point.request() == null ? null : describeResult(point.request());
+            case GroupCommand.RecordTimeline record -> record.audit();
             case GroupCommand.ThinPoints thinning -> thinning.audit();
             case GroupCommand.LockBackup lock -> describeResult(lock.request());
             case GroupCommand.SetHold hold -> describeResult(hold.request());

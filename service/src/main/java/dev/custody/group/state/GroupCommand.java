@@ -11,6 +11,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
 import java.util.List;
@@ -198,12 +199,13 @@ public sealed interface GroupCommand {
     @Stored("ForgetOrigin")
     record ForgetOrigin(@Stored("requestId") String requestId) implements CloneCommand {}
 
-    /** Pins the source of a clone: a backup or, for a drill, the newest snapshot. */
+    /** Pins the source of a clone: a backup or, for a drill, the newest snapshot. Only a drill has a {@code timeline}. */
     @Stored("BeginClone")
     record BeginClone(
             @Stored("request") RequestTable.Entry request,
             @Stored("order") BackupTable.Clone order,
-            @Stored("region") String region)
+            @Stored("region") String region,
+            @Stored("timeline") @Nullable RecoveryTimeline timeline)
             implements GroupCommand {}
 
     @Stored("RecordCloneCreation")
@@ -381,19 +383,34 @@ public sealed interface GroupCommand {
     /**
      * {@code recoveryBackupId} is null if the region has a snapshot, and in entries of releases before 0.3.0.
      * {@code keepsStrictPolicy} is false if the peer did not answer. A takeover that sets the flag suspends that policy anyway.
+     * {@code timeline} is null if the region was active, and in entries of releases before 0.4.0.
      */
     @Stored("TakeOver")
     record TakeOver(
             @Stored("request") RequestTable.Entry request,
             @Stored("takeoverId") UUID takeoverId,
             @Stored("recoveryBackupId") @Nullable String recoveryBackupId,
-            @Stored("keepsEnforcement") boolean keepsStrictPolicy)
+            @Stored("keepsEnforcement") boolean keepsStrictPolicy,
+            @Stored("timeline") @Nullable RecoveryTimeline timeline)
             implements GroupCommand {}
 
+    /** Only a failover has a {@code timeline}. */
     @Stored("Release")
     record Release(
             @Stored("request") RequestTable.Entry request,
-            @Stored("finalSnapshotId") UUID finalSnapshotId) implements GroupCommand {}
+            @Stored("finalSnapshotId") UUID finalSnapshotId,
+            @Stored("timeline") @Nullable RecoveryTimeline timeline)
+            implements GroupCommand {
+        public Release(RequestTable.Entry request, UUID finalSnapshotId) {
+            this(request, finalSnapshotId, null);
+        }
+    }
+
+    /** Adds or replaces the timeline of the present activation. */
+    @Stored("RecordTimeline")
+    record RecordTimeline(
+            @Stored("timeline") RecoveryTimeline timeline,
+            @Stored("audit") @Nullable AuditedChange audit) implements GroupCommand {}
 
     /** The point of no return of a resync. */
     @Stored("BeginStandDown")

@@ -16,6 +16,7 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.Cbor;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
 import dev.custody.storage.Layers;
@@ -112,6 +113,9 @@ public final class GroupState {
 
     @Stored("serverStops")
     private final ServerStops serverStops = new ServerStops();
+
+    @Stored("timelines")
+    private final RecoveryTimelines timelines = new RecoveryTimelines();
 
     @Stored("unguardedWriters")
     private final UnguardedWriters unguardedWriters = new UnguardedWriters();
@@ -319,6 +323,27 @@ public final class GroupState {
 
     public ServerStops getServerStops() {
         return serverStops;
+    }
+
+    public RecoveryTimelines getTimelines() {
+        return timelines;
+    }
+
+    /** Returns null unless the region is active, and has logged the timeline of that activation. */
+    public @Nullable RecoveryTimeline findActiveTimeline() {
+        return custody.current().isActive() ? timelines.findActivation(custody.activeSinceEpoch()) : null;
+    }
+
+    public List<String> listDependencies() {
+        Layout layout = chain.getLayout();
+        return layout == null ? List.of() : layout.spec().startAfter();
+    }
+
+    /** Returns whether the servers must not start yet. Only the first start of an activation waits for {@code start_after}. */
+    public boolean awaitsDependencies() {
+        RecoveryTimeline timeline = findActiveTimeline();
+        return !listDependencies().isEmpty()
+                && (timeline == null || timeline.startup().startMillis() == null);
     }
 
     public Handovers getHandovers() {
@@ -552,7 +577,11 @@ public final class GroupState {
             }
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
-            case GroupCommand.BeginClone begin -> beginTransition(editor).applyBeginClone(begin);
+            case GroupCommand.BeginClone begin -> {
+                beginTransition(editor).applyBeginClone(begin);
+                timelines.putTimeline(begin.timeline());
+            }
+            case GroupCommand.RecordTimeline record -> timelines.putTimeline(record.timeline());
             case GroupCommand.CreateRecoveryPoint point ->
                 beginTransition(editor).applyRecoveryPoint(point);
             case GroupCommand.AdvanceRetentionClock advance -> backups.advanceClock(advance, getPoints());
@@ -588,9 +617,11 @@ public final class GroupState {
                                 takeOver.takeoverId(),
                                 findLoggedBackup(takeOver),
                                 takeOver.recoveryBackupId() != null);
+                timelines.putTimeline(takeOver.timeline());
             }
-            case GroupCommand.Release(RequestTable.Entry request, UUID finalSnapshotId) -> {
-                custody = beginTransition(editor).applyRelease(request, finalSnapshotId);
+            case GroupCommand.Release release -> {
+                custody = beginTransition(editor).applyRelease(release.request(), release.finalSnapshotId());
+                timelines.putTimeline(release.timeline());
                 // A handover needs the final snapshot.
                 paused = false;
             }

@@ -1,6 +1,8 @@
 package dev.custody.servers.process;
 
+import dev.custody.group.primary.Hooks;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.Names;
 import dev.custody.model.ServerSpec;
 import dev.custody.security.NbdUrls;
 import dev.custody.servers.ServerInstance;
@@ -25,13 +27,33 @@ public final class ServerEnvironment {
         return "CUSTODY_DISK_" + diskIndex + "_URL";
     }
 
+    /** A probe gets neither the instance's ID nor its disks, which would make it a part of the server. */
+    static Map<String, String> createProbeVariables(ServerInstance instance, ServerSpec server, String region) {
+        Map<String, String> variables = createGroupVariables(instance.groupName(), region, instance.epoch());
+        variables.put(SERVER, instance.serverName());
+        variables.putAll(server.mapParametersToVariables());
+        return variables;
+    }
+
+    static Map<String, String> createHookVariables(Hooks.Event event, String region) {
+        Map<String, String> variables = createGroupVariables(event.groupName(), region, event.epoch());
+        variables.put("CUSTODY_REQUEST_ID", event.requestId());
+        List<Map.Entry<String, String>> servers = List.copyOf(event.hosts().entrySet());
+        variables.put("CUSTODY_SERVER_COUNT", Integer.toString(servers.size()));
+        for (int serverIndex = 0; serverIndex < servers.size(); serverIndex++) {
+            variables.put(
+                    "CUSTODY_SERVER_" + serverIndex + "_NAME",
+                    servers.get(serverIndex).getKey());
+            variables.put(
+                    "CUSTODY_SERVER_" + serverIndex + "_HOST",
+                    servers.get(serverIndex).getValue());
+        }
+        return variables;
+    }
+
     static Map<String, String> createVariables(
             ServerInstance instance, ServerSpec server, String region, String gatewayUrl) {
-        Map<String, String> variables = new TreeMap<>();
-        variables.put(GROUP, instance.groupName());
-        variables.put(SERVER, instance.serverName());
-        variables.put(REGION, region);
-        variables.put(EPOCH, Long.toString(instance.epoch()));
+        Map<String, String> variables = createProbeVariables(instance, server, region);
         variables.put(INSTANCE_ID, instance.instanceId().toString());
         URI gateway = URI.create(gatewayUrl);
         Path tlsDirectory = NbdUrls.findTlsDirectory(gateway);
@@ -47,7 +69,15 @@ public final class ServerEnvironment {
                     getDiskUrlVariable(diskIndex),
                     NbdUrls.formatExportUrl(gateway, instance.formatExportName(diskName)));
         }
-        variables.putAll(server.mapParametersToVariables());
+        return variables;
+    }
+
+    private static Map<String, String> createGroupVariables(String groupName, String region, long epoch) {
+        Map<String, String> variables = new TreeMap<>();
+        variables.put(GROUP, groupName);
+        variables.put(REGION, region);
+        variables.put(EPOCH, Long.toString(epoch));
+        variables.put("CUSTODY_DRILL", Boolean.toString(Names.isDrillName(groupName)));
         return variables;
     }
 }

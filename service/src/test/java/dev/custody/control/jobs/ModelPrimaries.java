@@ -143,7 +143,8 @@ final class ModelPrimaries implements GroupClient {
                         0,
                         0,
                         null,
-                        RequestRates.NONE);
+                        RequestRates.NONE,
+                        List.of());
             case GroupRequest.GetResyncProgress _ ->
                 new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);

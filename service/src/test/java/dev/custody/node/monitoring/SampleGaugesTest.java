@@ -77,6 +77,7 @@ final class SampleGaugesTest {
                 0,
                 0,
                 null,
-                RequestRates.NONE);
+                RequestRates.NONE,
+                List.of());
     }
 }

@@ -1,0 +1,74 @@
+package dev.custody.api;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.control.Region;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.DependencyGraph;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks the {@code start_after} lists of a group file against the groups that the region has, in either role. */
+record DependencyCheck(Region region, GroupCalls calls) {
+    /**
+     * @param checkedNames the groups of {@code fileGraph} that this region creates or holds
+     * @param details their present state
+     */
+    void checkFile(DependencyGraph fileGraph, Collection<String> checkedNames, Map<String, GroupReply.Detail> details) {
+        Map<String, List<String>> dependencies = new HashMap<>(fileGraph.dependencies());
+        for (String name : checkedNames) {
+            GroupReply.Detail detail = details.get(name);
+            // A limited token may keep a dependency on another team's group, but not probe for names.
+            dependencies.getOrDefault(name, List.of()).stream()
+                    .filter(dependency ->
+                            detail == null || !detail.status().startAfter().contains(dependency))
+                    .forEach(CallerScope::checkGroup);
+        }
+        Set<String> visitedNames = new HashSet<>(dependencies.keySet());
+        Collection<String> names = List.copyOf(visitedNames);
+        while (!names.isEmpty()) {
+            names = names.stream()
+                    .flatMap(name -> dependencies.getOrDefault(name, List.of()).stream())
+                    .filter(name -> isVisible(name) && region.findPlacement(name) != null && visitedNames.add(name))
+                    .toList();
+            dependencies.putAll(readDependencies(names));
+        }
+        for (String name : checkedNames) {
+            for (String dependency : dependencies.getOrDefault(name, List.of())) {
+                if (isVisible(dependency) && !dependencies.containsKey(dependency)) {
+                    throw ApiException.createInvalidRequest(
+                            "group \"%s\": start_after: group \"%s\" is neither in the file nor in region %s; see `custody group list`"
+                                    .formatted(name, dependency, region.getName()));
+                }
+            }
+        }
+        var graph = new DependencyGraph(dependencies);
+        var _ = ApiException.validateInput(() -> {
+            graph.checkChains();
+            return graph;
+        });
+    }
+
+    /** Omits deleted groups. */
+    private Map<String, List<String>> readDependencies(Collection<String> names) {
+        Map<String, GroupReply.Status> statuses =
+                calls.callGroups(names, _ -> new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT);
+        Map<String, List<String>> dependencies = new HashMap<>();
+        for (String name : names) {
+            var group = new GroupFinder.FoundGroup(requireNonNull(region.findPlacement(name)), statuses.get(name));
+            if (!group.isAbsent()) {
+                dependencies.put(name, group.requireStatus().startAfter());
+            }
+        }
+        return dependencies;
+    }
+
+    private static boolean isVisible(String groupName) {
+        return CallerScope.getGroups().allowsGroup(groupName);
+    }
+}

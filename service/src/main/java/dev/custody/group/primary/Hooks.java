@@ -1,0 +1,17 @@
+package dev.custody.group.primary;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The commands in the node's configuration that run once a group's servers are ready. */
+public interface Hooks {
+    /** {@code hosts} are the managed servers' nodes, by server name. */
+    record Event(String groupName, long epoch, String requestId, Map<String, String> hosts) {}
+
+    List<String> listHookNames();
+
+    /** Completes on any thread: with the cause of a failure, or empty. A cancellation prevents or kills the run. */
+    CompletableFuture<Optional<String>> runHook(String hookName, Event event);
+}

@@ -1,0 +1,51 @@
+package dev.custody.group.state;
+
+import dev.custody.model.RecoveryTimeline;
+import dev.custody.model.Stored;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The timelines of a group's latest failovers, takeovers, drills and other activations in this region. */
+public final class RecoveryTimelines {
+    private static final int MAX_TIMELINE_COUNT = 32;
+
+    @Stored("timelines")
+    private final List<RecoveryTimeline> timelines = new ArrayList<>();
+
+    /** Oldest first. */
+    public List<RecoveryTimeline> listTimelines() {
+        return List.copyOf(timelines);
+    }
+
+    public @Nullable RecoveryTimeline findLatest() {
+        return timelines.isEmpty() ? null : timelines.getLast();
+    }
+
+    public @Nullable RecoveryTimeline findLatest(String requestId) {
+        return timelines.reversed().stream()
+                .filter(timeline -> timeline.requestId().equals(requestId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the timeline of the activation at {@code epoch}. */
+    public @Nullable RecoveryTimeline findActivation(long epoch) {
+        RecoveryTimeline latest = findLatest();
+        return latest != null && latest.epoch() == epoch ? latest : null;
+    }
+
+    /** Only a region that is not active gets a timeline without an epoch, so an active one's is always the latest. */
+    void putTimeline(@Nullable RecoveryTimeline timeline) {
+        if (timeline == null) {
+            return;
+        }
+        if (timeline.epoch() != 0 && findActivation(timeline.epoch()) != null) {
+            timelines.removeLast();
+        }
+        timelines.add(timeline);
+        if (timelines.size() > MAX_TIMELINE_COUNT) {
+            timelines.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package dev.custody.servers;
+
+import dev.custody.group.primary.Hooks;
+import dev.custody.model.ServerSpec;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The readiness probes and hooks of this node's configuration. They are independent of a driver's type. */
+public interface HostCommands extends Hooks {
+    /** Returns null if the driver has no probe. */
+    @Nullable
+    Duration findReadyTimeout(String driverName);
+
+    /** Completes as {@link #runHook} does. */
+    CompletableFuture<Optional<String>> runProbe(ServerInstance instance, ServerSpec server);
+}

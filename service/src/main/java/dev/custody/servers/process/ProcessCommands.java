@@ -1,0 +1,153 @@
+package dev.custody.servers.process;
+
+import dev.custody.model.ServerSpec;
+import dev.custody.model.Units;
+import dev.custody.servers.HostCommands;
+import dev.custody.servers.ServerInstance;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Runs each probe or hook as a child process, which a virtual thread awaits. Both maps follow a reloaded configuration. */
+public final class ProcessCommands implements HostCommands {
+    /** A takeover of thousands of groups must not overload the DNS server, or whatever else a hook calls. */
+    private static final int MAX_RUNNING_HOOK_COUNT = 32;
+
+    private static final int MAX_OUTPUT_BYTES = 200;
+    private static final Pattern LINE_BREAKS = Pattern.compile("[\\p{Cc}\\s]+");
+
+    private final Path dataDirectory;
+    private final String region;
+    private final Supplier<Map<String, CommandDefinition>> probesByDriver;
+    private final Supplier<Map<String, CommandDefinition>> hooks;
+    private final Semaphore hookPermits = new Semaphore(MAX_RUNNING_HOOK_COUNT, true);
+
+    /** A probe may block until its server is ready, so a limit would serialize the starts. */
+    private final Semaphore probePermits = new Semaphore(Integer.MAX_VALUE);
+
+    public ProcessCommands(
+            Path dataDirectory,
+            String region,
+            Supplier<Map<String, CommandDefinition>> probesByDriver,
+            Supplier<Map<String, CommandDefinition>> hooks) {
+        this.dataDirectory = dataDirectory;
+        this.region = region;
+        this.probesByDriver = probesByDriver;
+        this.hooks = hooks;
+    }
+
+    @Override
+    public @Nullable Duration findReadyTimeout(String driverName) {
+        CommandDefinition probe = probesByDriver.get().get(driverName);
+        return probe == null ? null : probe.timeout();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> runProbe(ServerInstance instance, ServerSpec server) {
+        CommandDefinition probe = probesByDriver.get().get(instance.driverName());
+        return probe == null
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : startCommand(
+                        probe,
+                        new ProcessRecordStore(dataDirectory).getWorkingDirectory(instance),
+                        () -> ServerEnvironment.createProbeVariables(instance, server, region),
+                        probePermits);
+    }
+
+    @Override
+    public List<String> listHookNames() {
+        return hooks.get().keySet().stream().sorted().toList();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> runHook(String hookName, Event event) {
+        CommandDefinition hook = hooks.get().get(hookName);
+        return hook == null
+                ? CompletableFuture.completedFuture(
+                        Optional.of("the configuration of the group's primary no longer defines it"))
+                : startCommand(
+                        hook, dataDirectory, () -> ServerEnvironment.createHookVariables(event, region), hookPermits);
+    }
+
+    private static CompletableFuture<Optional<String>> startCommand(
+            CommandDefinition definition,
+            Path workingDirectory,
+            Supplier<Map<String, String>> variables,
+            Semaphore permits) {
+        var result = new CompletableFuture<Optional<String>>();
+        Thread.startVirtualThread(() -> {
+            permits.acquireUninterruptibly();
+            try {
+                if (!result.isDone()) {
+                    result.complete(runCommand(definition, workingDirectory, variables.get(), result));
+                }
+            } catch (IOException | InterruptedException | RuntimeException exception) {
+                result.complete(Optional.of(exception.toString()));
+            } finally {
+                permits.release();
+            }
+        });
+        return result;
+    }
+
+    /** The output goes to a file, because a daemon that the command leaves behind would keep a pipe open. */
+    private static Optional<String> runCommand(
+            CommandDefinition definition,
+            Path workingDirectory,
+            Map<String, String> variables,
+            CompletableFuture<?> result)
+            throws IOException, InterruptedException {
+        Path outputFile = Files.createTempFile("custody-command-", ".log");
+        try {
+            ProcessBuilder builder = new ProcessBuilder(definition.command())
+                    .directory(workingDirectory.toFile())
+                    .redirectInput(new File("/dev/null"))
+                    .redirectOutput(outputFile.toFile())
+                    .redirectErrorStream(true);
+            builder.environment().keySet().removeIf(name -> name.startsWith(ServerEnvironment.PREFIX));
+            builder.environment().putAll(variables);
+            Process process = builder.start();
+            result.whenCompleteAsync((_, _) -> killIfAlive(process), Thread::startVirtualThread);
+            if (!process.waitFor(definition.timeout())) {
+                return Optional.of("killed after "
+                        + Units.formatExactDuration(definition.timeout().toMillis()) + formatOutput(outputFile));
+            }
+            return process.exitValue() == 0
+                    ? Optional.empty()
+                    : Optional.of("exit code " + process.exitValue() + formatOutput(outputFile));
+        } finally {
+            Files.deleteIfExists(outputFile);
+        }
+    }
+
+    private static void killIfAlive(Process process) {
+        if (process.isAlive()) {
+            List<ProcessHandle> descendants = process.descendants().toList();
+            process.destroyForcibly();
+            descendants.forEach(ProcessHandle::destroyForcibly);
+        }
+    }
+
+    private static String formatOutput(Path outputFile) throws IOException {
+        try (InputStream input = Files.newInputStream(outputFile)) {
+            input.skipNBytes(Math.max(0, Files.size(outputFile) - MAX_OUTPUT_BYTES));
+            String text = LINE_BREAKS
+                    .matcher(new String(input.readNBytes(MAX_OUTPUT_BYTES), StandardCharsets.UTF_8))
+                    .replaceAll(" ")
+                    .strip();
+            return text.isEmpty() ? "" : ": " + text;
+        }
+    }
+}

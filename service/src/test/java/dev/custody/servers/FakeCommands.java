@@ -1,0 +1,47 @@
+package dev.custody.servers;
+
+import dev.custody.model.ServerSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Probes and hooks that end at once, with the results that a test has set. By default there are none. */
+public final class FakeCommands implements HostCommands {
+    public record HookRun(String hookName, Event event) {}
+
+    public Duration readyTimeout;
+    public Predicate<ServerInstance> isReady = _ -> true;
+    public List<String> hookNames = List.of();
+    public Supplier<CompletableFuture<Optional<String>>> hookResult =
+            () -> CompletableFuture.completedFuture(Optional.empty());
+    public boolean hangsProbes;
+    public final List<HookRun> hookRuns = new ArrayList<>();
+
+    @Override
+    public Duration findReadyTimeout(String driverName) {
+        return readyTimeout;
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> runProbe(ServerInstance instance, ServerSpec server) {
+        return hangsProbes
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(
+                        isReady.test(instance) ? Optional.empty() : Optional.of("exit code 1"));
+    }
+
+    @Override
+    public List<String> listHookNames() {
+        return hookNames;
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> runHook(String hookName, Event event) {
+        hookRuns.add(new HookRun(hookName, event));
+        return hookResult.get();
+    }
+}

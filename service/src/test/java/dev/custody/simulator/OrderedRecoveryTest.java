@@ -1,0 +1,489 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.custody.control.jobs.Job;
+import dev.custody.control.jobs.JobDefinition;
+import dev.custody.control.jobs.JobOrder;
+import dev.custody.control.jobs.JobParameters;
+import dev.custody.control.jobs.JobStore;
+import dev.custody.control.jobs.JobSubmitter;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.AuditEvent;
+import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerCondition;
+import dev.custody.model.ServerSpec;
+import dev.custody.model.Shards;
+import dev.custody.servers.ServerInstance;
+import dev.custody.simulation.SimulatedEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three tiers and an unrelated group, with the production supervisor in both regions. */
+class OrderedRecoveryTest {
+    private static final Duration BOOT_DURATION = Duration.ofSeconds(20);
+    private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
+    private static final String DIRECTORY = chooseName("directory");
+    private static final String DATABASE = chooseName("database");
+    private static final String WEB = chooseName("web");
+    private static final String OTHER = chooseName("other");
+    private static final List<String> ALL_GROUPS = List.of(DIRECTORY, DATABASE, WEB, OTHER);
+
+    /** {@code readyGroups} and {@code runningGroups} are those of the same region at that time. */
+    private record Step(
+            String region, String group, String server, Set<String> readyGroups, Set<String> runningGroups) {}
+
+    private final List<Step> starts = new ArrayList<>();
+    private final List<Step> stops = new ArrayList<>();
+    private final Map<UUID, Long> startMillisByInstance = new HashMap<>();
+    private final Map<String, Map<String, SimulatedHost>> hostsByRegion = new HashMap<>();
+    private final Set<String> brokenGroups = new HashSet<>();
+    private PairFixture pair;
+    private int jobCount;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void failoverStopsBackwardsStartsForwardsAndCountsDowntimeUntilReadiness(long seed) {
+        createTiers(seed);
+
+        Map<String, CommandResult> results = runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+
+        assertThat(results.values()).extracting(CommandResult::outcome).containsOnly(Outcome.DONE);
+        assertStopOrder(results);
+        assertStartOrder("");
+        assertThat(results.get(WEB).downtimeMillis())
+                .isBetween(3 * BOOT_DURATION.toMillis(), 3 * BOOT_DURATION.toMillis() + 25_000);
+        assertThat(results.get(OTHER).downtimeMillis())
+                .isBetween(BOOT_DURATION.toMillis(), BOOT_DURATION.toMillis() + 10_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void keepsTheOrderAndRunsEveryHookWhileNodesFail(long seed) {
+        createTiers(seed);
+        // A hook that takes time can lose its primary before its result is logged.
+        Set<String> hookedGroups = new HashSet<>();
+        hostsByRegion
+                .get("south")
+                .values()
+                .forEach(host -> host.commands.hookResult = () -> {
+                    String groupName = host.commands.hookRuns.getLast().event().groupName();
+                    assertThat(listReadyGroups("south")).contains(groupName);
+                    SimulatedEventLoop loop = host.getLoop();
+                    var result = new CompletableFuture<Optional<String>>();
+                    loop.schedule(Duration.ofSeconds(8), () -> {
+                        hookedGroups.add(groupName);
+                        result.complete(Optional.empty());
+                    });
+                    return result;
+                });
+        for (int faultIndex = 0; faultIndex < 24; faultIndex++) {
+            Site site = faultIndex % 2 == 0 ? pair.south : pair.north;
+            pair.scheduler.schedule(
+                    pair.scheduler.drawDuration(
+                            Duration.ofSeconds(faultIndex * 4L), Duration.ofSeconds(faultIndex * 4L + 4)),
+                    site.faults()::injectSingleFault);
+        }
+
+        Map<String, CommandResult> results = runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+        assertStopOrder(results);
+        for (int attempt = 0; attempt < 10; attempt++) {
+            List<String> remainingNames = ALL_GROUPS.stream()
+                    .filter(name -> pair.north.awaitStatus(name).state() == CustodyState.ACTIVE)
+                    .toList();
+            remainingNames.forEach(name -> pair.awaitMirrored(pair.north, name));
+            if (!remainingNames.isEmpty()) {
+                runJob(pair.north, JobAction.FAILOVER, false, remainingNames);
+            }
+        }
+
+        pair.scheduler.runUntil(
+                "every hook has run", () -> hookedGroups.containsAll(ALL_GROUPS), Duration.ofMinutes(10));
+        // A dependency that the first job could not move still serves from north.
+        assertThat(listStarts(DATABASE))
+                .allMatch(start -> start.readyGroups().contains(DIRECTORY) || !hasMoved(results.get(DIRECTORY)));
+        assertThat(listStarts(WEB))
+                .allMatch(start -> start.readyGroups().contains(DATABASE) || !hasMoved(results.get(DATABASE)));
+    }
+
+    @Test
+    void takeoverIsImmediateAndOnlyTheServersWait() {
+        createTiers(1);
+
+        String requestId = submitJob(pair.south, JobAction.TAKEOVER, true, ALL_GROUPS);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(ALL_GROUPS).allMatch(name -> pair.south.awaitStatus(name).state() == CustodyState.ACTIVE);
+        assertThat(getCondition(WEB).state()).isEqualTo(ServerCondition.State.WAITING);
+        assertThat(getCondition(WEB).message())
+                .startsWith("start_after %s -> %s: server main".formatted(DATABASE, DIRECTORY));
+        assertThat(awaitJob(pair.south, requestId).values())
+                .extracting(CommandResult::outcome)
+                .containsOnly(Outcome.DONE);
+        assertStartOrder("");
+    }
+
+    @Test
+    void automaticTakeoverFollowsTheGraph() {
+        createTiers(1, 15_000L);
+
+        pair.north.region().listNodes().forEach(SimulatedNode::crash);
+
+        awaitReadiness(WEB);
+        assertStartOrder("");
+    }
+
+    @Test
+    void drillWaitsOnlyForTheDrillsOfItsJobAndStopsBackwards() {
+        createTiers(1);
+        runJob(pair.south, JobAction.START_DRILL, false, List.of(DATABASE, WEB));
+
+        assertThat(listStarts(WEB + ".drill"))
+                .singleElement()
+                .matches(start -> start.readyGroups().equals(Set.of(DATABASE + ".drill")));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(listHookRuns()).containsExactlyInAnyOrder(DATABASE + ".drill", WEB + ".drill");
+
+        runJob(pair.south, JobAction.STOP_DRILL, false, List.of(DATABASE + ".drill", WEB + ".drill"));
+        assertThat(stops).extracting(Step::group).containsExactly(WEB + ".drill", DATABASE + ".drill");
+        assertThat(stops.getLast().runningGroups()).containsExactly(DATABASE + ".drill");
+
+        // The stopped drill of the database is a deleted group, and must not count as ready.
+        starts.clear();
+        runJob(pair.south, JobAction.START_DRILL, false, ALL_GROUPS);
+        assertStartOrder(".drill");
+    }
+
+    @Test
+    void failedDependencyBlocksOnlyItsDependantsUntilItIsReady() {
+        createTiers(1);
+        brokenGroups.add(DIRECTORY);
+
+        Map<String, CommandResult> results = runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+
+        assertThat(results.get(OTHER).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(results.get(WEB).reason()).isEqualTo(RefusalReason.SERVERS_NOT_RUNNING);
+        assertThat(results.get(WEB).downtimeMillis()).isNull();
+        assertThat(results.get(WEB).message())
+                .contains(
+                        "blocked (start_after %s -> %s: server main".formatted(DATABASE, DIRECTORY),
+                        "not ready after 90s; ready_command: exit code 1");
+        assertThat(starts).extracting(Step::group).containsExactlyInAnyOrder(DIRECTORY, OTHER);
+        assertThat(listHookRuns()).containsExactly(OTHER);
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(pair.south.region().listAuditEvents(WEB))
+                .extracting(AuditEvent::action)
+                .contains("await_dependencies");
+        assertThat(runJob(pair.south, JobAction.START_SERVERS, false, List.of(WEB))
+                        .get(WEB)
+                        .reason())
+                .isEqualTo(RefusalReason.SERVERS_NOT_RUNNING);
+
+        brokenGroups.clear();
+
+        awaitReadiness(WEB);
+        assertStartOrder("");
+    }
+
+    @Test
+    void overrideStartsOneGroupAndOutlastsARestartOfTheRegion() {
+        createTiers(1);
+        brokenGroups.add(DIRECTORY);
+        runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+
+        assertThat(runJob(pair.south, JobAction.START_SERVERS, true, List.of(DATABASE))
+                        .get(DATABASE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        awaitReadiness(WEB);
+        pair.restartRegion(pair.south, _ -> {});
+        hostsByRegion
+                .get("south")
+                .values()
+                .forEach(host -> host.listAdoptedInstances().forEach(host::killInstance));
+
+        awaitReadiness(DATABASE);
+        assertThat(listStarts(DATABASE)).hasSize(2);
+    }
+
+    @Test
+    void startsAtOnceIfTheDependencyStaysInThePeerOrIsDeleted() {
+        createTiers(1);
+
+        assertThat(runJob(pair.north, JobAction.FAILOVER, false, List.of(WEB))
+                        .get(WEB)
+                        .downtimeMillis())
+                .isLessThan(BOOT_DURATION.toMillis() + 10_000);
+
+        runJob(pair.north, JobAction.DELETE_GROUP, false, List.of(DIRECTORY));
+        assertThat(runJob(pair.north, JobAction.FAILOVER, false, List.of(DATABASE))
+                        .get(DATABASE)
+                        .downtimeMillis())
+                .isLessThan(BOOT_DURATION.toMillis() + 10_000);
+    }
+
+    @Test
+    void namesADependencyThatWasLeftInTheLostRegion() {
+        createTiers(1);
+        pair.north.region().listNodes().forEach(SimulatedNode::crash);
+
+        CommandResult result =
+                runJob(pair.south, JobAction.TAKEOVER, true, List.of(WEB)).get(WEB);
+
+        assertThat(result.message())
+                .contains("start_after %s: it is not active in south, after 1m".formatted(DATABASE));
+        assertThat(starts).isEmpty();
+    }
+
+    @Test
+    void reportsACycleThatEscapedTheApply() {
+        createTiers(1);
+        applySpec(pair.north.awaitDetail(DIRECTORY).spec().withStartAfter(List.of(WEB)));
+
+        Map<String, CommandResult> results = runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+
+        assertThat(results.get(WEB).message()).contains("start_after forms a cycle");
+        assertThat(results.get(OTHER).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void standDownWaitsNeitherForAHungProbeNorForADependant() {
+        createTiers(1);
+        hostsByRegion.get("south").values().forEach(host -> host.commands.hangsProbes = true);
+        submitJob(pair.south, JobAction.TAKEOVER, true, ALL_GROUPS);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        runJob(pair.north, JobAction.TAKEOVER, true, ALL_GROUPS);
+        long startMillis = pair.scheduler.getTimeMillis();
+
+        Map<String, CommandResult> results = runJob(pair.south, JobAction.RESYNC, false, List.of(DIRECTORY, WEB));
+
+        assertThat(results.values()).extracting(CommandResult::outcome).containsOnly(Outcome.DONE);
+        assertThat(pair.scheduler.getTimeMillis() - startMillis).isLessThan(10_000);
+    }
+
+    @Test
+    void bootOrderWaitsForReadiness() {
+        createTiers(1);
+        GroupSpec spec = pair.north.awaitDetail(OTHER).spec();
+        var second =
+                new ServerSpec("second", 2, SimulatedHost.DRIVER_NAME, Map.of(), Map.of("south", "south-1"), List.of());
+        applySpec(spec.withServers(
+                OTHER, Stream.concat(spec.servers().stream(), Stream.of(second)).toList()));
+
+        runJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER));
+
+        assertThat(listStarts(OTHER))
+                .extracting(Step::server, Step::readyGroups)
+                .containsExactly(tuple("main", Set.of()), tuple("second", Set.of(OTHER)));
+    }
+
+    @Test
+    void repeatsAFailedHookUntilItSucceedsAndThenNeverAgain() {
+        createTiers(1);
+        hostsByRegion
+                .get("south")
+                .values()
+                .forEach(host -> host.commands.hookResult = () -> CompletableFuture.completedFuture(
+                        listHookRuns().size() < 3 ? Optional.of("exit code 7") : Optional.empty()));
+
+        runJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER));
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        pair.restartRegion(pair.south, _ -> {});
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(listHookRuns()).hasSize(3);
+        assertThat(pair.south.region().listAuditEvents(OTHER))
+                .extracting(AuditEvent::detail)
+                .containsSubsequence("hook dns failed: exit code 7", "hook dns succeeded");
+    }
+
+    /** A simulated node has one shard, whose supervisor adopts only the servers of its own groups and drills. */
+    private static String chooseName(String prefix) {
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> prefix + index)
+                .filter(name -> Shards.getShardIndex(Names.deriveGroupId(name))
+                        == Shards.getShardIndex(Names.deriveGroupId(PairFixture.GROUP_NAME)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void createTiers(long seed) {
+        createTiers(seed, null);
+    }
+
+    private void createTiers(long seed, Long autoTakeoverMillis) {
+        pair = new PairFixture(seed, 1 << 20);
+        for (Site site : List.of(pair.north, pair.south)) {
+            String region = site.region().getName();
+            hostsByRegion.put(region, SimulatedHost.installHosts(site, PairFixture.GROUP_NAME));
+            hostsByRegion.get(region).values().forEach(host -> {
+                host.commands.readyTimeout = READY_TIMEOUT;
+                host.commands.isReady = this::isReady;
+                host.commands.hookNames = List.of("dns");
+                host.stopRequestListener = instance -> stops.add(describeStep(region, instance));
+                host.startListener = instance -> {
+                    starts.add(describeStep(region, instance));
+                    startMillisByInstance.put(instance.instanceId(), pair.scheduler.getTimeMillis());
+                };
+            });
+            pair.restartRegion(site, _ -> {});
+        }
+        Map<String, List<String>> dependencies = Map.of(DATABASE, List.of(DIRECTORY), WEB, List.of(DATABASE));
+        List<ServerSpec> servers = List.of(
+                new ServerSpec("main", 1, SimulatedHost.DRIVER_NAME, Map.of(), Map.of(), List.of()),
+                new ServerSpec("storage", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("data", 1 << 20))));
+        for (String name : ALL_GROUPS) {
+            pair.north.region().placeGroup(name);
+            applySpec(new GroupSpec(
+                            name, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), servers, autoTakeoverMillis, true)
+                    .withStartAfter(dependencies.getOrDefault(name, List.of())));
+        }
+        pair.scheduler.runUntil(
+                "north is ready", () -> listReadyGroups("north").containsAll(ALL_GROUPS), Duration.ofMinutes(5));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        starts.clear();
+    }
+
+    private void applySpec(GroupSpec spec) {
+        assertThat(pair.north
+                        .awaitReply(spec.name(), new GroupRequest.ApplySpec(spec, false))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        pair.awaitMirrored(pair.north, spec.name());
+    }
+
+    private boolean isReady(ServerInstance instance) {
+        return !brokenGroups.contains(instance.groupName())
+                && pair.scheduler.getTimeMillis() - startMillisByInstance.get(instance.instanceId())
+                        >= BOOT_DURATION.toMillis();
+    }
+
+    private Stream<ServerInstance> streamInstances(String region) {
+        return hostsByRegion.get(region).values().stream().flatMap(host -> host.listAdoptedInstances().stream());
+    }
+
+    private Set<String> listReadyGroups(String region) {
+        return streamInstances(region)
+                .filter(this::isReady)
+                .map(ServerInstance::groupName)
+                .collect(Collectors.toSet());
+    }
+
+    private Step describeStep(String region, ServerInstance instance) {
+        return new Step(
+                region,
+                instance.groupName(),
+                instance.serverName(),
+                listReadyGroups(region),
+                streamInstances(region).map(ServerInstance::groupName).collect(Collectors.toSet()));
+    }
+
+    private List<Step> listStarts(String groupName) {
+        return starts.stream()
+                .filter(start -> start.region().equals("south") && start.group().equals(groupName))
+                .toList();
+    }
+
+    private List<String> listHookRuns() {
+        return hostsByRegion.get("south").values().stream()
+                .flatMap(host -> host.commands.hookRuns.stream())
+                .map(run -> run.event().groupName())
+                .toList();
+    }
+
+    private ServerCondition getCondition(String groupName) {
+        return pair.south.awaitStatus(groupName).serversNotRunning().getFirst();
+    }
+
+    private void awaitReadiness(String groupName) {
+        pair.scheduler.runUntil(
+                groupName + " is ready in south",
+                () -> listReadyGroups("south").contains(groupName),
+                Duration.ofMinutes(5));
+    }
+
+    private void assertStartOrder(String suffix) {
+        assertThat(listStarts(DATABASE + suffix))
+                .singleElement()
+                .matches(start -> start.readyGroups().contains(DIRECTORY + suffix));
+        assertThat(listStarts(WEB + suffix))
+                .singleElement()
+                .matches(start -> start.readyGroups().contains(DATABASE + suffix));
+    }
+
+    /** A group goes ahead only of a dependant that the job has not moved. */
+    private void assertStopOrder(Map<String, CommandResult> results) {
+        Map.of(DIRECTORY, DATABASE, DATABASE, WEB).forEach((name, dependant) -> {
+            if (hasMoved(results.get(dependant))) {
+                assertThat(stops)
+                        .filteredOn(stop -> stop.group().equals(name))
+                        .noneMatch(stop -> stop.runningGroups().contains(dependant));
+            } else if (results.get(name).outcome() == Outcome.DONE) {
+                assertThat(results.get(name).message())
+                        .endsWith("ahead of dependants that were not done: " + dependant);
+            }
+        });
+    }
+
+    private static boolean hasMoved(CommandResult result) {
+        return result.outcome() == Outcome.DONE || result.reason() == RefusalReason.SERVERS_NOT_RUNNING;
+    }
+
+    private Map<String, CommandResult> runJob(Site site, JobAction action, boolean force, List<String> groupNames) {
+        return awaitJob(site, submitJob(site, action, force, groupNames));
+    }
+
+    private String submitJob(Site site, JobAction action, boolean force, List<String> groupNames) {
+        List<JobDefinition.Group> groups = groupNames.stream()
+                .map(site::awaitStatus)
+                .map(status -> new JobDefinition.Group(status.name(), status.epoch(), status.requestRecordCount())
+                        .withJobDependencies(status.startAfter()))
+                .toList();
+        String requestId = "job-" + jobCount++;
+        var parameters =
+                new JobParameters(action, force, requestId, new JobTarget(null, null, action == JobAction.START_DRILL));
+        new JobSubmitter(site.region().getJobStore())
+                .submitJob(
+                        requestId,
+                        parameters,
+                        null,
+                        () -> new JobDefinition(
+                                requestId, parameters, "ann", 0, JobOrder.arrangeGroups(action, groups)));
+        return requestId;
+    }
+
+    private Map<String, CommandResult> awaitJob(Site site, String requestId) {
+        JobStore store = site.region().getJobStore();
+        pair.scheduler.runUntil(
+                requestId + " ends", () -> store.findJob(requestId).isFinished(), Duration.ofMinutes(15));
+        Job job = store.findJob(requestId);
+        return IntStream.range(0, job.groups().size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        job::getGroupName, index -> job.groups().get(index).result()));
+    }
+}
