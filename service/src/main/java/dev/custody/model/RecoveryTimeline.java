@@ -24,6 +24,8 @@ public record RecoveryTimeline(
         @Wire(7) @Stored("activeMillis") @Nullable Long activeMillis,
         @Wire(8) @Stored("startup") Startup startup) {
     /**
+     * The steps that follow an activation.
+     *
      * @param startMillis when the wait for {@code start_after} ended
      * @param readyMillis when all managed servers were first ready together
      * @param pendingHooks those that were configured at {@code readyMillis}, and have not succeeded since

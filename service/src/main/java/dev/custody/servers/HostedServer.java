@@ -257,7 +257,7 @@ final class HostedServer {
             return nextInstanceId == null;
         }
         return target instanceof Target.Observe
-                || (state != State.EXITED && !mustStop(instance) ? !awaitsProbe() : hasTimedOut(instance));
+                || ((state != State.EXITED && !mustStop(instance)) ? !awaitsProbe() : hasTimedOut(instance));
     }
 
     boolean isStopping() {

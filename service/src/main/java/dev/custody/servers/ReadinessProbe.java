@@ -20,6 +20,7 @@ final class ReadinessProbe {
     private final Runnable readyListener;
     private final long startMillis;
     private @Nullable CompletableFuture<Optional<String>> run;
+    private int cancellationCount;
     private long nextRunMillis;
     private boolean isReady;
     private String lastFailure = "its first run has not ended";
@@ -39,10 +40,10 @@ final class ReadinessProbe {
         if (isReady || run != null || loop.getMonotonicMillis() < nextRunMillis) {
             return;
         }
-        CompletableFuture<Optional<String>> newRun = commands.runProbe(instance, server);
-        run = newRun;
-        newRun.thenAccept(failure -> loop.execute(() -> {
-            if (newRun.equals(run)) {
+        int cancellationCountAtStart = cancellationCount;
+        run = commands.runProbe(instance, server);
+        run.thenAccept(failure -> loop.execute(() -> {
+            if (cancellationCount == cancellationCountAtStart) {
                 recordResult(failure);
             }
         }));
@@ -51,6 +52,7 @@ final class ReadinessProbe {
     void cancelRun() {
         if (run != null) {
             run.cancel(false);
+            cancellationCount++;
             run = null;
         }
     }

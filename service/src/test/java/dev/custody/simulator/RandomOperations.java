@@ -64,7 +64,10 @@ final class RandomOperations {
             case 18, 19 -> site.operator().retryOrCancelJob();
             case 20, 21 -> submitInBothRegions(spec.name(), JobAction.START_DRILL);
             case 22, 23 -> submitJob(site, Names.formatDrillName(spec.name()), chooseDrillAction());
-            case 24 -> submitJob(site, groupName, JobAction.PAUSE_MIRROR);
+            case 24 -> {
+                submitJob(site, groupName, JobAction.PAUSE_MIRROR);
+                submitJob(site, groupName, JobAction.START_SERVERS);
+            }
             case 25 -> submitInBothRegions(groupName, JobAction.RESUME_MIRROR);
             case 26 -> submitJob(site, groupName, JobAction.DELETE_GROUP);
             case 27 -> purgeGroup(site, groupName);

@@ -83,8 +83,8 @@ class OrderedRecoveryIT {
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
         CommandOutput failure = cluster.runCustody("failover", "--all", "--to", "north", "--yes");
         assertThat(failure.exitCode()).isEqualTo(ExitCode.ERROR);
-        assertThat(failure.stdout()).contains("start_after db -> ldap: server main", "exit code 3: no quorum");
-        assertThat(cluster.runCustody("status").stdout()).contains("blocked");
+        assertThat(failure.stdout()).contains("start_after ldap: server main", "exit code 3: no quorum");
+        assertThat(cluster.runCustody("status").stdout()).contains("start_after db -> ldap: server main");
 
         cluster.runCustody("server", "start", "db", "--force", "--yes").assertSuccess();
         cluster.runCustody("server", "start", "web").assertSuccess();

@@ -162,7 +162,8 @@ class CongestionReportsIT {
                         null,
                         scenario.usesSplitMirroring(),
                         null,
-                        null, null)));
+                        null,
+                        null)));
     }
 
     private static WriteLoad startLoad(GroupModel group, int linkPercent) {

@@ -69,7 +69,8 @@ final class GroupModel {
                 null,
                 splitMirroring,
                 null,
-                null, null);
+                null,
+                null);
     }
 
     /** Defines the unmanaged server that has the model's disks. */

@@ -62,7 +62,20 @@ final class ManagedGroup {
         scenario.applyGroups(
                 region,
                 List.of(new GroupFile.Group(
-                        NAME, NORTH, 1, null, null, null, servers, null, null, null, splitMirroring, null, null, null)));
+                        NAME,
+                        NORTH,
+                        1,
+                        null,
+                        null,
+                        null,
+                        servers,
+                        null,
+                        null,
+                        null,
+                        splitMirroring,
+                        null,
+                        null,
+                        null)));
     }
 
     GroupModel getModel() {

@@ -176,7 +176,8 @@ public record Job(
                 requireNonNull(submitted.epoch()),
                 submitted.requestRecordCount(),
                 definition.operator(),
-                dryRun, submitted.jobDependencies());
+                dryRun,
+                submitted.jobDependencies());
     }
 
     public GroupRequest.PrioritizeResync createPriorityRequest(int groupIndex) {

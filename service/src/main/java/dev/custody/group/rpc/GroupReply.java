@@ -245,6 +245,8 @@ public sealed interface GroupReply {
     }
 
     /**
+     * What a dependant needs to know of a group.
+     *
      * @param groupNames this group, and then the chain of dependencies that it waits for
      * @param cause why the last of them is not ready
      */
@@ -275,6 +277,8 @@ public sealed interface GroupReply {
     }
 
     /**
+     * The answer to a command.
+     *
      * @param demand null except in the dry run of a copy that fits by itself
      * @param awaitsServers whether the result becomes final only through {@link GroupRequest.AwaitServers}
      */

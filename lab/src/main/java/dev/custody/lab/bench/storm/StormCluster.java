@@ -211,7 +211,8 @@ final class StormCluster {
                 // An older build refuses the key.
                 parameters.splitMirroring() ? null : false,
                 null,
-                null, null);
+                null,
+                null);
     }
 
     private static boolean isPeerReachable(GroupView.Status status) {
