@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * count (8, negated for a zero extent), the checksums (4 each), then the data blocks. All but
  * the data blocks is the <i>index</i>.
  *
- * <p>A chunk keeps its data blocks in a {@link BlockBuffer}, until {@link #moveToHeap} or {@link #releaseData}.
+ * <p>A chunk or a write keeps its data blocks in a {@link BlockBuffer}, until {@link #moveToHeap} or {@link #releaseData}.
  */
 public final class BlockBatch {
     private static final int PREFIX_BYTES = 8;
@@ -134,6 +134,10 @@ public final class BlockBatch {
         return getDataOffset(getDataBlockCount());
     }
 
+    public int getDataByteCount() {
+        return getDataBlockCount() * BLOCK_BYTES;
+    }
+
     public byte[] copyIndex() {
         return Arrays.copyOf(buffer.array(), getDataOffset(0));
     }
@@ -186,6 +190,16 @@ public final class BlockBatch {
             extents.add(getExtent(extentIndex));
         }
         return extents;
+    }
+
+    public boolean containsAddress(long address) {
+        for (int extentIndex = 0; extentIndex < getExtentCount(); extentIndex++) {
+            Extent extent = getExtent(extentIndex);
+            if (extent.startAddress() <= address && address < extent.endAddress()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public long[] listDataAddresses() {
@@ -273,8 +287,10 @@ public final class BlockBatch {
                 continue;
             }
             if (from < to) {
-                int sourceOffset = getDataOffset(dataBlockIndex) + (int) (from - extentStart);
-                System.arraycopy(getBytes(), sourceOffset, target, from, to - from);
+                try (BlockBuffer data = retainData()) {
+                    data.getContent()
+                            .get(dataBlockIndex * BLOCK_BYTES + (int) (from - extentStart), target, from, to - from);
+                }
             }
             dataBlockIndex += (int) extent.countBlocks();
         }

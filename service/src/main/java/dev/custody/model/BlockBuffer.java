@@ -13,6 +13,9 @@ public final class BlockBuffer implements AutoCloseable {
     /** The data of a full chunk. */
     public static final int MAX_POOLED_BYTES = 1 << 20;
 
+    /** For less data, a copy on the heap costs no more than counting its references. */
+    public static final int MIN_POOLED_BYTES = 16 << 10;
+
     private record Memory(ByteBuffer content, AtomicInteger referenceCount, Runnable recycler) {}
 
     private @Nullable Memory memory;
@@ -39,6 +42,14 @@ public final class BlockBuffer implements AutoCloseable {
         Memory shared = getMemory();
         shared.referenceCount().incrementAndGet();
         return new BlockBuffer(shared);
+    }
+
+    /** Like {@link #createReference}, for a part of the content. */
+    public synchronized BlockBuffer createSlice(int offset, int length) {
+        Memory shared = getMemory();
+        ByteBuffer part = shared.content().slice(offset, length);
+        shared.referenceCount().incrementAndGet();
+        return new BlockBuffer(new Memory(part, shared.referenceCount(), shared.recycler()));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.custody.replication;
 
+import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.AppendAck;
 import dev.custody.replication.ReplicationMessage.AppendEntries;
@@ -232,8 +234,21 @@ final class LogSender {
                     nextIndex, maxBytes, loaded -> sendLoadedEntries(loaded, isLastRead), this::handleDamage);
         } else {
             endWaitForWindow();
-            sendEntries(entries);
+            sendEntries(limitToOneBuffer(entries));
         }
+    }
+
+    /** Returns the first entries, whose data the follower can receive in one pooled buffer, or one larger entry. */
+    private static List<LogEntry> limitToOneBuffer(List<LogEntry> entries) {
+        long dataBytes = 0;
+        for (int index = 0; index < entries.size(); index++) {
+            BlockBatch blocks = entries.get(index).blocks();
+            dataBytes += blocks == null ? 0 : blocks.getDataByteCount();
+            if (dataBytes > BlockBuffer.MAX_POOLED_BYTES && index > 0) {
+                return entries.subList(0, index);
+            }
+        }
+        return entries;
     }
 
     private void sendLoadedEntries(List<LogEntry> entries, boolean isLastRead) {
@@ -299,12 +314,6 @@ final class LogSender {
                 int position = (int) (reference.index() - nextIndex);
                 LogEntry entry = entries.get(position);
                 entries.set(position, new LogEntry(entry.term(), entry.index(), entry.command(), null));
-            }
-        }
-        for (LogEntry entry : entries) {
-            // An entry can be applied while its message is on the way.
-            if (entry.blocks() != null) {
-                entry.blocks().moveToHeap();
             }
         }
         var append = new AppendEntries(

@@ -7,11 +7,13 @@ import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.Credit;
 import dev.custody.replication.ReplicationMessage.ReplicaMessage;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import dev.custody.replication.UncreditedEntries.Route;
 import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.FairQueue;
 import dev.custody.runtime.flow.Flow;
 import dev.custody.runtime.flow.IntakeCredit;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
@@ -31,6 +33,9 @@ final class Outbox {
 
     private static final int MAX_BATCH_MESSAGE_COUNT = 2000;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    /** Above the size of an entry that combines small writes. */
+    private static final int MIN_OFFLOADED_BYTES = 384 << 10;
 
     /** Each of these reads may exceed the window by its size. */
     private static final int MAX_BACKGROUND_READ_COUNT = 4;
@@ -62,7 +67,7 @@ final class Outbox {
         if (message.getFlow().isControl()) {
             channel.addMessage(message);
         } else {
-            channel.sendBatch(message.getFlow(), 0, List.of(), List.of(message));
+            channel.sendBatch(new Route(message.getFlow(), 0), 0, List.of(), List.of(message));
         }
     }
 
@@ -199,10 +204,11 @@ final class Outbox {
             flushTask.scheduleRun();
         }
 
-        /** A group changes its flow only while none of its entries is on the way, because a follower rejects a gap. */
+        /** A group changes its route only while none of its entries is on the way, because a follower rejects a gap. */
         void sendAppend(Flow preferredFlow, AppendEntries append) {
-            Flow flow = requireNonNullElse(uncreditedEntries.findFlow(append.groupId()), preferredFlow);
-            if (flow.isControl()) {
+            Route preferredRoute = new Route(preferredFlow, selectStripe(preferredFlow, append));
+            Route route = requireNonNullElse(uncreditedEntries.findRoute(append.groupId()), preferredRoute);
+            if (route.flow().isControl()) {
                 addMessage(append);
                 return;
             }
@@ -210,12 +216,20 @@ final class Outbox {
             for (LogEntry entry : append.entries()) {
                 byteCount += countBytes(entry);
             }
-            long sentByteCount = byteCount == 0 ? 0 : uncreditedEntries.addEntries(append.groupId(), flow, byteCount);
+            long sentByteCount = byteCount == 0 ? 0 : uncreditedEntries.addEntries(append.groupId(), route, byteCount);
             detector.recordTraffic(destination.name());
-            sendBatch(flow, sentByteCount, List.of(), List.of(append));
+            sendBatch(route, sentByteCount, List.of(), List.of(append));
         }
 
-        void sendBatch(Flow flow, long sentByteCount, List<Credit> credits, List<ReplicaMessage> batchMessages) {
+        /** The second stripe's TLS and copies run off the shards' loops, which for a large write outweighs two hand-offs. */
+        private int selectStripe(Flow flow, AppendEntries append) {
+            boolean isLargeWrite = flow.trafficClass() == TrafficClass.FOREGROUND
+                    && !append.entries().isEmpty()
+                    && countBytes(append.entries().getFirst()) >= MIN_OFFLOADED_BYTES;
+            return isLargeWrite ? network.openStripes(destination.name(), 2) - 1 : 0;
+        }
+
+        void sendBatch(Route route, long sentByteCount, List<Credit> credits, List<ReplicaMessage> batchMessages) {
             network.send(
                     destination.name(),
                     new ReplicationBatch(
@@ -225,7 +239,8 @@ final class Outbox {
                             store.getAvailableBytes(),
                             batchMessages,
                             store.getExtendedBytes(),
-                            flow));
+                            route.flow(),
+                            route.stripeIndex()));
         }
 
         void scheduleDelayedFlush() {
@@ -284,9 +299,9 @@ final class Outbox {
         /** An empty batch asks again for the credit of a batch that was lost, or whose credit was. */
         void handleTick() {
             if (detector.isAlive(destination)) {
-                uncreditedEntries.visitIdleFlows((flow, byteCount) -> {
+                uncreditedEntries.visitIdleRoutes((route, byteCount) -> {
                     detector.recordTraffic(destination.name());
-                    sendBatch(flow, byteCount, List.of(), List.of());
+                    sendBatch(route, byteCount, List.of(), List.of());
                 });
             } else {
                 senders.clearItems();
@@ -299,7 +314,7 @@ final class Outbox {
             messages = new ArrayList<>();
             unsentCredits = new ArrayList<>();
             detector.recordTraffic(destination.name());
-            sendBatch(Flow.CONTROL, 0, credits, batchMessages);
+            sendBatch(Route.CONTROL, 0, credits, batchMessages);
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.model.Extent;
 import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
@@ -15,6 +16,7 @@ import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaHeader;
 import dev.custody.storage.StateBudget;
 import dev.custody.transport.Message;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +74,21 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(5) List<ReplicaMessage> messages,
 
             @Wire(7) long extendedBytes,
-            @Wire(9) Flow flow)
+            @Wire(9) Flow flow,
+            @Wire(10) int stripeIndex)
             implements ReplicationMessage {
+        @Override
+        public int getStripeIndex() {
+            return stripeIndex;
+        }
+
+        @Override
+        public List<BlockBatch> listDetachedBlocks() {
+            return messages.size() == 1 && messages.getFirst() instanceof AppendEntries append
+                    ? append.listDetachedBlocks()
+                    : List.of();
+        }
+
         @Override
         public Flow getFlow() {
             return flow;
@@ -323,6 +338,19 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(10) List<PayloadReference> references,
             @Wire(11) long minPayloadSequence)
             implements PrimaryMessage {
+        @Override
+        public List<BlockBatch> listDetachedBlocks() {
+            List<BlockBatch> batches = new ArrayList<>(entries.size());
+            long dataBytes = 0;
+            for (LogEntry entry : entries) {
+                if (entry.blocks() != null) {
+                    batches.add(entry.blocks());
+                    dataBytes += entry.blocks().getDataByteCount();
+                }
+            }
+            return dataBytes < BlockBuffer.MIN_POOLED_BYTES ? List.of() : batches;
+        }
+
         @Override
         public boolean hasValidChecksums() {
             for (LogEntry entry : entries) {

@@ -15,16 +15,21 @@ import org.jspecify.annotations.Nullable;
  * within a group only. A lost batch thus reduces the window only until the group's next credit.
  */
 final class UncreditedEntries {
+    /** Messages keep their order only within one route. */
+    record Route(Flow flow, int stripeIndex) {
+        static final Route CONTROL = new Route(Flow.CONTROL, 0);
+    }
+
     /** A range of the bytes sent to the boot for all groups. */
     private record SentBatch(long startByteCount, long endByteCount) {}
 
     private static final class GroupBatches {
-        final Flow flow;
+        final Route route;
         final Deque<SentBatch> batches = new ArrayDeque<>(2);
         boolean isIdle;
 
-        GroupBatches(Flow flow) {
-            this.flow = flow;
+        GroupBatches(Route route) {
+            this.route = route;
         }
     }
 
@@ -42,17 +47,17 @@ final class UncreditedEntries {
         return sentByteCount;
     }
 
-    /** Returns the flow of the group's entries, or null if all have been credited. */
+    /** Returns the route of the group's entries, or null if all have been credited. */
     @Nullable
-    Flow findFlow(UUID groupId) {
+    Route findRoute(UUID groupId) {
         GroupBatches group = batchesByGroup.get(groupId);
-        return group == null ? null : group.flow;
+        return group == null ? null : group.route;
     }
 
     /** Returns the {@link Credit#sentByteCount} that covers these entries. */
-    long addEntries(UUID groupId, Flow flow, long entryBytes) {
+    long addEntries(UUID groupId, Route route, long entryBytes) {
         var batch = new SentBatch(sentByteCount, sentByteCount + entryBytes);
-        GroupBatches group = batchesByGroup.computeIfAbsent(groupId, _ -> new GroupBatches(flow));
+        GroupBatches group = batchesByGroup.computeIfAbsent(groupId, _ -> new GroupBatches(route));
         group.batches.add(batch);
         group.isIdle = false;
         byteCount += entryBytes;
@@ -70,11 +75,11 @@ final class UncreditedEntries {
         });
     }
 
-    /** Passes on each flow that has had no new entries since the previous call, with the credit that it lacks. */
-    void visitIdleFlows(ObjLongConsumer<Flow> visitor) {
+    /** Passes on each route that has had no new entries since the previous call, with the credit that it lacks. */
+    void visitIdleRoutes(ObjLongConsumer<Route> visitor) {
         for (GroupBatches group : batchesByGroup.values()) {
             if (group.isIdle) {
-                visitor.accept(group.flow, group.batches.getLast().endByteCount());
+                visitor.accept(group.route, group.batches.getLast().endByteCount());
             }
             group.isIdle = true;
         }

@@ -1,5 +1,6 @@
 package dev.custody.runtime;
 
+import dev.custody.model.BlockBuffer;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,6 +32,9 @@ public interface EventLoop extends Executor {
     long getWallClockMillis();
 
     RandomGenerator getRandom();
+
+    /** Returns memory for at most {@link BlockBuffer#MAX_POOLED_BYTES} of blocks, with unspecified content. */
+    BlockBuffer allocateBuffer(int byteCount);
 
     default void scheduleRepeatedly(Duration interval, Runnable task) {
         scheduleRepeatedly(() -> interval, task);

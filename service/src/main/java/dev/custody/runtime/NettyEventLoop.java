@@ -1,5 +1,6 @@
 package dev.custody.runtime;
 
+import dev.custody.model.BlockBuffer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -82,6 +83,11 @@ public final class NettyEventLoop implements EventLoop {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    @Override
+    public BlockBuffer allocateBuffer(int byteCount) {
+        return BlockBufferPool.SHARED.acquireBuffer(byteCount);
     }
 
     public boolean isCurrentThread() {

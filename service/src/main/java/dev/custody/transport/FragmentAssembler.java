@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The frames of one connection whose fragments are arriving. */
 final class FragmentAssembler {
@@ -14,17 +15,42 @@ final class FragmentAssembler {
     static final long MAX_BYTES = 2L * Connection.MAX_QUEUED_BYTES;
 
     private final Map<Integer, CompositeByteBuf> framesById = new HashMap<>();
+    private final Map<Integer, IncompleteFrame> framesWithDataById = new HashMap<>();
     private long byteCount;
 
-    /** Copies {@code fragment}, which would otherwise retain a whole receive buffer. Returns false above the limit. */
-    boolean addFragment(int frameId, ByteBuf fragment) {
+    boolean isWithinLimit() {
+        return byteCount <= MAX_BYTES;
+    }
+
+    boolean containsFrame(int frameId) {
+        return framesById.containsKey(frameId) || framesWithDataById.containsKey(frameId);
+    }
+
+    void addFrameWithData(int frameId, IncompleteFrame frame) {
+        framesWithDataById.put(frameId, frame);
+        byteCount += frame.getFrame().capacity() + frame.getDetachedBytes();
+    }
+
+    @Nullable
+    IncompleteFrame findFrameWithData(int frameId) {
+        return framesWithDataById.get(frameId);
+    }
+
+    /** The caller must release the result. */
+    ByteBuf removeFrameWithData(int frameId) {
+        IncompleteFrame frame = requireNonNull(framesWithDataById.remove(frameId));
+        byteCount -= frame.getFrame().capacity() + frame.getDetachedBytes();
+        return frame.getFrame();
+    }
+
+    /** Copies {@code fragment}, which would otherwise retain a whole receive buffer. */
+    void addFragment(int frameId, ByteBuf fragment) {
         byteCount += fragment.readableBytes();
         framesById
                 .computeIfAbsent(frameId, _ -> ShardLoops.ALLOCATOR.compositeDirectBuffer(Integer.MAX_VALUE))
                 .addComponent(
                         true,
                         ShardLoops.ALLOCATOR.ioBuffer(fragment.readableBytes()).writeBytes(fragment));
-        return byteCount <= MAX_BYTES;
     }
 
     /** The caller must release the result. */
@@ -37,6 +63,8 @@ final class FragmentAssembler {
     void discardFragments() {
         framesById.values().forEach(ByteBuf::release);
         framesById.clear();
+        framesWithDataById.values().forEach(frame -> frame.getFrame().release());
+        framesWithDataById.clear();
         byteCount = 0;
     }
 }

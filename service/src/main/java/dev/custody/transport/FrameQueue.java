@@ -97,7 +97,7 @@ final class FrameQueue {
         }
         QueuedFrame head = requireNonNull(frames.peekHead());
         if (head.isFragmented()) {
-            return copyFragment(head);
+            return takeFragment(head);
         }
         frames.removeHead(head.content().readableBytes());
         if (!head.content().isDirect()) {
@@ -107,9 +107,9 @@ final class FrameQueue {
         return head.content();
     }
 
-    private ByteBuf copyFragment(QueuedFrame head) {
+    private ByteBuf takeFragment(QueuedFrame head) {
         int length = Math.min(head.content().readableBytes(), Frames.FRAGMENT_BYTES);
-        ByteBuf fragment = Frames.copyFragment(head.content(), head.frameId(), length);
+        ByteBuf fragment = Frames.readFragment(head.content(), head.frameId(), length);
         byteCount -= length;
         if (head.content().isReadable()) {
             frames.chargeHead(length);

@@ -1,16 +1,15 @@
 package dev.custody.transport;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.custody.model.BlockBuffer;
-import dev.custody.runtime.BlockBufferPool;
 import dev.custody.runtime.ShardLoops;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A large frame may travel in <i>fragments</i>, between which other frames pass. A fragment has its length with the
  * second highest bit set (4 bytes), the frame's ID (4 bytes), and the frame's next bytes. The third highest bit marks the
- * last fragment. The frame's own length and checksum protect all of this.
+ * last fragment. The frame's own length and checksum protect all of this. If the frame has detached data, its first
+ * fragment has the whole body.
  */
 final class Frames {
     static final int HEADER_BYTES = 8;
@@ -55,8 +55,14 @@ final class Frames {
     }
 
     /** The result replaces {@code frame}, and closes {@code data} when it is released. */
-    static ByteBuf appendDetachedData(ByteBuf frame, BlockBuffer data) {
-        return new FrameWithData(data, frame, Unpooled.wrappedBuffer(data.getContent()));
+    static ByteBuf appendDetachedData(ByteBuf frame, List<BlockBuffer> data) {
+        ByteBuf[] parts = new ByteBuf[1 + data.size()];
+        Arrays.setAll(
+                parts,
+                index -> index == 0
+                        ? frame
+                        : Unpooled.wrappedBuffer(data.get(index - 1).getContent()));
+        return new FrameWithData(data, parts);
     }
 
     static ByteBuf finishFrame(ByteBuf frame) {
@@ -66,16 +72,23 @@ final class Frames {
     }
 
     static boolean canFragment(ByteBuf frame) {
-        return frame.readableBytes() > FRAGMENT_BYTES && (frame.getInt(0) & DETACHED_DATA_FLAG) == 0;
+        int lengthField = frame.getInt(0);
+        return frame.readableBytes() > FRAGMENT_BYTES
+                && ((lengthField & DETACHED_DATA_FLAG) == 0
+                        || HEADER_BYTES + (lengthField & ~DETACHED_DATA_FLAG) <= FRAGMENT_BYTES);
     }
 
     /** Consumes {@code length} bytes of a finished frame: {@link #FRAGMENT_BYTES}, or all that remain. */
-    static ByteBuf copyFragment(ByteBuf frame, int frameId, int length) {
+    static ByteBuf readFragment(ByteBuf frame, int frameId, int length) {
         int flags = FRAGMENT_FLAG | (length == frame.readableBytes() ? LAST_FRAGMENT_FLAG : 0);
-        return allocateFrame(length)
-                .setInt(0, flags | length)
-                .setInt(Integer.BYTES, frameId)
-                .writeBytes(frame, length);
+        boolean isCopied = !frame.isDirect();
+        ByteBuf header =
+                allocateFrame(isCopied ? length : 0).setInt(0, flags | length).setInt(Integer.BYTES, frameId);
+        return isCopied
+                ? header.writeBytes(frame, length)
+                : ShardLoops.ALLOCATOR
+                        .compositeDirectBuffer(Integer.MAX_VALUE)
+                        .addComponents(true, header, frame.readRetainedSlice(length));
     }
 
     /** Covering the length keeps a run of zero bytes from passing as empty frames. */
@@ -99,10 +112,8 @@ final class Frames {
         private int maxBodyBytes;
         private boolean failed;
 
-        /** The frame whose detached data is arriving in {@link #missingData}. */
-        private @Nullable ByteBuf incompleteFrame;
-
-        private @Nullable ByteBuffer missingData;
+        /** Not null while the detached data of a frame without fragments is arriving. */
+        private @Nullable IncompleteFrame incompleteFrame;
 
         Decoder(int maxBodyBytes) {
             this.maxBodyBytes = maxBodyBytes;
@@ -124,14 +135,12 @@ final class Frames {
                 input.skipBytes(input.readableBytes());
                 return;
             }
-            if (missingData == null) {
+            if (incompleteFrame == null) {
                 readFrameOrFragment(input, output);
-                return;
             }
-            int length = Math.min(input.readableBytes(), missingData.capacity() - missingData.position());
-            input.readBytes(missingData.limit(missingData.position() + length));
-            if (missingData.position() == missingData.capacity()) {
-                output.add(takeIncompleteFrame());
+            if (incompleteFrame != null && incompleteFrame.readData(input)) {
+                output.add(incompleteFrame.getFrame());
+                incompleteFrame = null;
             }
         }
 
@@ -139,15 +148,9 @@ final class Frames {
         protected void handlerRemoved0(ChannelHandlerContext context) {
             fragments.discardFragments();
             if (incompleteFrame != null) {
-                takeIncompleteFrame().release();
+                incompleteFrame.getFrame().release();
+                incompleteFrame = null;
             }
-        }
-
-        private ByteBuf takeIncompleteFrame() {
-            ByteBuf frame = requireNonNull(incompleteFrame);
-            incompleteFrame = null;
-            missingData = null;
-            return frame;
         }
 
         private void readFrameOrFragment(ByteBuf input, List<Object> output) {
@@ -158,7 +161,7 @@ final class Frames {
             if ((input.getInt(input.readerIndex()) & FRAGMENT_FLAG) != 0 && maxBodyBytes > FRAGMENT_BYTES) {
                 readFragment(input, output);
             } else {
-                readBody(input, output);
+                incompleteFrame = readBody(input, output);
             }
         }
 
@@ -173,32 +176,52 @@ final class Frames {
                 return;
             }
             int frameId = input.skipBytes(Integer.BYTES).readInt();
-            if (!fragments.addFragment(frameId, input.readSlice(length))) {
+            ByteBuf content = input.readSlice(length);
+            if (!isLast && !fragments.containsFrame(frameId) && (content.getInt(0) & DETACHED_DATA_FLAG) != 0) {
+                IncompleteFrame started = readBody(content, output);
+                if (started == null) {
+                    throw recordFailure("the body of frameId=%d exceeds its first fragment".formatted(frameId));
+                }
+                fragments.addFrameWithData(frameId, started);
+            }
+            IncompleteFrame frameWithData = fragments.findFrameWithData(frameId);
+            if (frameWithData == null) {
+                fragments.addFragment(frameId, content);
+            } else if (frameWithData.readData(content) != isLast || content.isReadable()) {
+                throw recordLengthMismatch(frameId);
+            }
+            if (!fragments.isWithinLimit()) {
                 throw recordFailure(
                         "incomplete frames exceed the limit of %d bytes".formatted(FragmentAssembler.MAX_BYTES));
             }
-            if (isLast) {
-                ByteBuf frame = fragments.removeFrame(frameId);
-                try {
-                    if (frame.readableBytes() < HEADER_BYTES
-                            || frame.getInt(0) != frame.readableBytes() - HEADER_BYTES) {
-                        throw recordFailure("the fragments of frameId=%d do not match its length".formatted(frameId));
-                    }
-                    readBody(frame, output);
-                } finally {
-                    frame.release();
-                }
+            if (isLast && frameWithData != null) {
+                output.add(fragments.removeFrameWithData(frameId));
+            } else if (isLast) {
+                readAssembledFrame(frameId, output);
             }
         }
 
-        private void readBody(ByteBuf input, List<Object> output) {
+        private void readAssembledFrame(int frameId, List<Object> output) {
+            ByteBuf frame = fragments.removeFrame(frameId);
+            try {
+                if (frame.readableBytes() < HEADER_BYTES || frame.getInt(0) != frame.readableBytes() - HEADER_BYTES) {
+                    throw recordLengthMismatch(frameId);
+                }
+                readBody(frame, output);
+            } finally {
+                frame.release();
+            }
+        }
+
+        /** Returns null unless it has read a body with detached data, which is not added to {@code output}. */
+        private @Nullable IncompleteFrame readBody(ByteBuf input, List<Object> output) {
             int lengthField = input.getInt(input.readerIndex());
             int bodyBytes = lengthField & ~DETACHED_DATA_FLAG;
             if (bodyBytes > maxBodyBytes) {
                 throw recordFailure("frame length=%d exceeds the limit of %d".formatted(bodyBytes, maxBodyBytes));
             }
             if (input.readableBytes() < HEADER_BYTES + bodyBytes) {
-                return;
+                return null;
             }
             int frameIndex = input.readerIndex();
             if (computeChecksum(input, frameIndex, bodyBytes) != input.getInt(frameIndex + Integer.BYTES)) {
@@ -207,16 +230,19 @@ final class Frames {
             ByteBuf body = input.skipBytes(HEADER_BYTES).readSlice(bodyBytes);
             if (lengthField == bodyBytes) {
                 output.add(body.retain());
-                return;
+                return null;
             }
             int detachedBytes = bodyBytes > Integer.BYTES ? body.readInt() : 0;
             int maxDetachedBytes = Math.min(maxBodyBytes, MAX_DETACHED_BYTES);
             if (detachedBytes <= 0 || detachedBytes > maxDetachedBytes) {
                 throw recordFailure("detachedBytes=%d is outside 1 to %d".formatted(detachedBytes, maxDetachedBytes));
             }
-            BlockBuffer data = BlockBufferPool.SHARED.acquireBuffer(detachedBytes);
-            incompleteFrame = new FrameWithData(data, body.retain());
-            missingData = data.getContent();
+            // A slice would retain a whole receive buffer while the data arrives.
+            return new IncompleteFrame(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(body)), detachedBytes);
+        }
+
+        private CorruptedFrameException recordLengthMismatch(int frameId) {
+            return recordFailure("the fragments of frameId=%d do not match its length".formatted(frameId));
         }
 
         /** Frames after a bad one must not be delivered, or the receiver would see a gap within one connection. */

@@ -2,6 +2,7 @@ package dev.custody.transport;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.runtime.flow.Flow;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,12 @@ public interface Message {
      */
     default @Nullable BlockBatch getDetachedBlocks() {
         return null;
+    }
+
+    /** Like {@link #getDetachedBlocks}, for all the batches of a message, in the order of their fields. */
+    default List<BlockBatch> listDetachedBlocks() {
+        BlockBatch blocks = getDetachedBlocks();
+        return blocks == null ? List.of() : List.of(blocks);
     }
 
     /** Selects the connection of a bulk message, among those that {@link Network#openStripes} has reported. */

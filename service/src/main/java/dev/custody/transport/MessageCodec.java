@@ -1,7 +1,5 @@
 package dev.custody.transport;
 
-import static dev.custody.model.Blocks.BLOCK_BYTES;
-
 import dev.custody.model.BlockBatch;
 import dev.custody.transport.wire.ProtobufCodec;
 import dev.custody.transport.wire.UnknownVariantException;
@@ -21,16 +19,26 @@ final class MessageCodec {
 
     /** Returns an unfinished frame that the caller must send or release. It refers to the large arrays of {@code message}. */
     ByteBuf encodeFrame(Message message) {
-        BlockBatch blocks = message.getDetachedBlocks();
-        int dataBytes = blocks == null ? 0 : blocks.getDataBlockCount() * BLOCK_BYTES;
-        if (blocks == null || dataBytes == 0 || dataBytes > Frames.MAX_DETACHED_BYTES) {
+        List<BlockBatch> batches = message.listDetachedBlocks();
+        int dataBytes = countDetachedBytes(batches);
+        if (dataBytes == 0) {
             return codec.encodeValue(message, Frames.MAX_BODY_BYTES, Frames::allocateFrame);
         }
         ByteBuf frame = codec.encodeWithoutBlockData(
                 message,
                 Frames.MAX_BODY_BYTES - Integer.BYTES,
                 bodyBytes -> Frames.allocateFrameWithData(bodyBytes, dataBytes));
-        return Frames.appendDetachedData(frame, blocks.retainData());
+        return Frames.appendDetachedData(
+                frame, batches.stream().map(BlockBatch::retainData).toList());
+    }
+
+    /** Returns 0 if the data of {@code batches} must be part of the frame's body. */
+    static int countDetachedBytes(List<BlockBatch> batches) {
+        long byteCount = 0;
+        for (BlockBatch blocks : batches) {
+            byteCount += blocks.getDataByteCount();
+        }
+        return byteCount > Frames.MAX_DETACHED_BYTES ? 0 : (int) byteCount;
     }
 
     byte[] encodeBody(Message message) {
@@ -41,7 +49,7 @@ final class MessageCodec {
     Message decodeBody(ByteBuf body) throws UnknownVariantException {
         try {
             Message message = body instanceof FrameWithData frame
-                    ? codec.decodeWithBlockData(body, frame.getDetachedData())
+                    ? codec.decodeWithBlockData(body, frame.getReceivedData())
                     : codec.decodeValue(body);
             if (!message.hasValidChecksums()) {
                 throw new IOException("a block does not match its checksum");

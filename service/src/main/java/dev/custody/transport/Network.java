@@ -17,7 +17,8 @@ public interface Network {
     NodeId getLocalNode();
 
     /**
-     * Sends without blocking, and may read the arrays of {@code message} after it returns. The local node is a valid
+     * Sends without blocking, and may read the arrays of {@code message} after it returns. For another node it
+     * takes its own references to detached blocks. The local node is a valid
      * destination within a region; an unknown one is ignored.
      */
     void send(String nodeName, Message message);

@@ -368,7 +368,7 @@ class BulkPayloadTest extends GroupFixture {
 
         assertThat(List.of(
                         new BulkPayload(new PayloadRequest(groupId, 1, new UUID(0, 1), 1, 1, Flow.CONTROL), 1, blocks),
-                        new ReplicationBatch(1, 0, List.of(), 0, List.of(append), 0, Flow.CONTROL)))
+                        new ReplicationBatch(1, 0, List.of(), 0, List.of(append), 0, Flow.CONTROL, 0)))
                 .map(codec::encodeMessage)
                 .allSatisfy(body ->
                         assertThatThrownBy(() -> codec.decodeMessage(body)).hasMessageContaining("checksum"));

@@ -1,11 +1,13 @@
 package dev.custody.simulation;
 
+import dev.custody.model.BlockBuffer;
 import dev.custody.model.NodeId;
 import dev.custody.node.NodeMessages;
 import dev.custody.runtime.flow.Flow;
 import dev.custody.transport.Message;
 import dev.custody.transport.Network;
 import dev.custody.transport.WireCodec;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -323,21 +325,19 @@ public final class NetworkFabric {
             sentMessageCount++;
             writeCreditOracle.recordMessage(node, message);
             payloadCreditOracle.recordMessage(node.name(), nodeName, message);
-            Message copy = copyThroughCodec(WireCodec.copyIfDetached(messageTransform.apply(message)));
-            if (copy.getDetachedBlocks() != null) {
-                // No receiver gets this copy, so none would recycle its buffer.
-                copy.getDetachedBlocks().moveToHeap();
-            }
+            // No receiver gets this copy, so none would recycle its buffer.
+            Message copy = copyThroughCodec(WireCodec.copyIfDetached(
+                    messageTransform.apply(message),
+                    byteCount -> BlockBuffer.wrapUnpooled(ByteBuffer.allocate(byteCount))));
             if (dropFilter.test(copy) || drawFault(lossProbability)) {
                 return;
             }
-            transmit(nodeName, wrapper.apply(WireCodec.copyIfDetached(copy)));
+            transmit(nodeName, wrapper.apply(copy));
             if (lateDuplicateFilter.test(copy)) {
-                loop.schedule(
-                        lateDuplicateDelay, () -> transmit(nodeName, wrapper.apply(WireCodec.copyIfDetached(copy))));
+                loop.schedule(lateDuplicateDelay, () -> transmit(nodeName, wrapper.apply(copy)));
             }
             if (drawFault(duplicationProbability)) {
-                transmit(nodeName, wrapper.apply(WireCodec.copyIfDetached(copy)));
+                transmit(nodeName, wrapper.apply(copy));
             }
         }
 
@@ -432,8 +432,8 @@ public final class NetworkFabric {
             }
             if (message instanceof BatchedMessage(Message content)) {
                 batchedDeliveries.add(() -> dispatchMessage(sender, content));
-            } else {
-                dispatchMessage(sender, message);
+            } else if (message != null) {
+                dispatchMessage(sender, WireCodec.copyIfDetached(message, loop::allocateBuffer));
             }
         }
 

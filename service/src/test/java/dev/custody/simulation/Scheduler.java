@@ -14,6 +14,7 @@ public final class Scheduler {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeMicros).thenComparingLong(Event::sequence));
     private final SplittableRandom random;
+    private final BufferLedger buffers = new BufferLedger();
     private long timeMicros;
     private long scheduledEventCount;
 
@@ -23,6 +24,10 @@ public final class Scheduler {
 
     public SplittableRandom getRandom() {
         return random;
+    }
+
+    public BufferLedger getBuffers() {
+        return buffers;
     }
 
     public long getTimeMillis() {

@@ -1,5 +1,6 @@
 package dev.custody.simulation;
 
+import dev.custody.model.BlockBuffer;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -148,6 +149,11 @@ public final class SimulatedEventLoop implements EventLoop {
     @Override
     public long getWallClockMillis() {
         return WALL_CLOCK_ORIGIN_MILLIS + wallClockOffsetMillis + scheduler.getTimeMillis();
+    }
+
+    @Override
+    public BlockBuffer allocateBuffer(int byteCount) {
+        return scheduler.getBuffers().allocateBuffer(byteCount);
     }
 
     @Override

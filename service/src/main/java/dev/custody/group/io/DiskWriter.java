@@ -22,6 +22,9 @@ import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ public final class DiskWriter {
     private final RateLimiter rateLimiter;
     private final WriteCredits credits;
     private final UncommittedWrites uncommittedWrites;
+    private final WriteCombiner combiner;
 
     /** When a write first found no space; null once a later one has found enough. */
     private @Nullable Long shortageStartMillis;
@@ -58,6 +62,7 @@ public final class DiskWriter {
         this.rateLimiter = rateLimiter;
         this.credits = credits;
         this.uncommittedWrites = uncommittedWrites;
+        combiner = new WriteCombiner(context, lag, rateLimiter);
     }
 
     public void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
@@ -99,9 +104,8 @@ public final class DiskWriter {
         }
         // Started on arrival, so that the reads of all queued writes run concurrently.
         PartialBlockPrefetch prefetch = PartialBlockPrefetch.startIfUnaligned(context, request);
-        context.getWriteQueue()
-                .submitWrite(new QueuedWrite(
-                        grant, queued -> tryWrite(request, queued, prefetch, respond, retryLater), retryLater));
+        combiner.addWrite(
+                new QueuedWrite(new QueuedWrite.Call(request, prefetch, respond, retryLater), grant, this::tryWrite));
     }
 
     /** A write that would be refused needs no admission. */
@@ -124,29 +128,28 @@ public final class DiskWriter {
         });
     }
 
-    /** Validates {@code request} again, because custody and the session can change while it waits. */
-    private @Nullable WaitReason tryWrite(
-            GroupRequest.Write request,
-            QueuedWrite queued,
-            @Nullable PartialBlockPrefetch prefetch,
-            Consumer<GroupReply> respond,
-            Runnable retryLater) {
+    /** Validates the request again, because custody and the session can change while it waits. */
+    private @Nullable WaitReason tryWrite(QueuedWrite queued) {
+        GroupRequest.Write request = queued.getRequest();
+        Consumer<GroupReply> respond = queued.getCall().respond();
         if (answerIfInvalidOrDuplicate(request, respond)) {
             return null;
         }
         if (request.sequence() > getWriter(request).sequence() + 1) {
-            retryLater.run();
+            queued.getCall().retryLater().run();
             return null;
         }
-        WaitReason reason = findWaitReason(request, prefetch);
+        WaitReason reason = findWaitReason(request, queued.getCall().prefetch());
         if (reason != null && reason != WaitReason.SPACE) {
             return reason;
         }
-        DiskError error = reason == null ? proposeWrite(request, queued, prefetch) : DiskError.NO_SPACE;
+        DiskError error = reason == null ? proposeWrites(queued) : DiskError.NO_SPACE;
         if (error == DiskError.NO_SPACE && isWithinSpaceTimeout()) {
             return WaitReason.SPACE;
         }
-        sendReply(error, respond);
+        if (error != null) {
+            sendReply(error, respond);
+        }
         return null;
     }
 
@@ -264,25 +267,19 @@ public final class DiskWriter {
                 : null;
     }
 
-    private @Nullable DiskError proposeWrite(
-            GroupRequest.Write request, QueuedWrite queued, @Nullable PartialBlockPrefetch prefetch) {
+    /** Logs and answers {@code first} and the writes that share its entry, or returns why {@code first} is refused. */
+    private @Nullable DiskError proposeWrites(QueuedWrite first) {
+        GroupRequest.Write request = first.getRequest();
         if (request.data() != null) {
             if (!context.getLog().requestSpace(request.length()) || new PointSpace(context).refusesGrowth()) {
                 return DiskError.NO_SPACE;
             }
             shortageStartMillis = null;
         }
-        int diskNumber = request.attachment().diskNumber();
+        List<QueuedWrite> writes = combiner.collectWrites(first, next -> checkWrite(next, getWriter(next)) == null);
         BlockBatch blocks;
         try {
-            blocks = WriteEncoder.encodeWrite(
-                    diskNumber,
-                    request.offset(),
-                    request.length(),
-                    request.data(),
-                    offset -> isBlockReplaced(request, offset)
-                            ? new byte[BLOCK_BYTES]
-                            : requireNonNull(prefetch).getBlock(Blocks.toAddress(diskNumber, offset)));
+            blocks = encodeWrites(writes);
         } catch (CorruptDataException exception) {
             return context.reportCorruption(exception);
         }
@@ -290,16 +287,44 @@ public final class DiskWriter {
             return DiskError.NO_SPACE;
         }
         cancelOlderHandover(request.attachment());
-        uncommittedWrites.addWrite(blocks, queued.takeGrant());
-        rateLimiter.chargeRequest(request.countDataBytes());
-        // Zeroes cross the link as a range, and a smaller write as a whole block.
-        lag.chargeWrite(request.data() == null ? 0 : Math.max(BLOCK_BYTES, request.length()));
+        uncommittedWrites.addEntry(blocks, writes);
+        for (QueuedWrite write : writes) {
+            int dataBytes = write.getRequest().countDataBytes();
+            rateLimiter.chargeRequest(dataBytes);
+            // Zeroes cross the link as a range, and a smaller write as a whole block.
+            lag.chargeWrite(request.data() == null ? 0 : Math.max(BLOCK_BYTES, dataBytes));
+        }
         context.propose(
                 new GroupCommand.WriteBlocks(
-                        diskNumber, request.sequence(), context.getLoop().getWallClockMillis()),
+                        request.attachment().diskNumber(),
+                        writes.getLast().getRequest().sequence(),
+                        context.getLoop().getWallClockMillis()),
                 blocks);
         gaps.claimUntilCommit(request);
+        for (QueuedWrite write : writes) {
+            sendReply(null, write.getCall().respond());
+            write.endWait();
+        }
         return null;
+    }
+
+    private BlockBatch encodeWrites(List<QueuedWrite> writes) {
+        int diskNumber = writes.getFirst().getRequest().attachment().diskNumber();
+        List<QueuedWrite> sortedWrites = new ArrayList<>(writes);
+        sortedWrites.sort(Comparator.comparingLong(write -> write.getRequest().offset()));
+        var encoder = new WriteEncoder(diskNumber);
+        for (QueuedWrite write : sortedWrites) {
+            GroupRequest.Write request = write.getRequest();
+            encoder.addWrite(
+                    request.offset(),
+                    request.length(),
+                    request.data(),
+                    offset -> isBlockReplaced(request, offset)
+                            ? new byte[BLOCK_BYTES]
+                            : requireNonNull(write.getCall().prefetch())
+                                    .getBlock(Blocks.toAddress(diskNumber, offset)));
+        }
+        return encoder.buildBatch(context.getLoop()::allocateBuffer);
     }
 
     /** Zeroing stores the blocks that it covers in part as data. If it covers more whole ones, those may use the reserve. */

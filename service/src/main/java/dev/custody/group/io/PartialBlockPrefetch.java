@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
-import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.storage.CorruptDataException;
@@ -58,14 +57,15 @@ final class PartialBlockPrefetch {
     boolean ensureRead(UncommittedWrites uncommittedWrites) {
         if (!hasStartedReads) {
             hasStartedReads = true;
-            List<BlockBatch> writes = uncommittedWrites.listBlocks();
             for (long address : addresses) {
+                byte[] uncommittedBlock = uncommittedWrites.findBlock(address);
+                if (uncommittedBlock != null) {
+                    results.put(address, uncommittedBlock::clone);
+                    continue;
+                }
                 readBlock(
                         address,
-                        block -> {
-                            writes.forEach(write -> write.copyTo(address, 0, block));
-                            recordResult(address, block::clone);
-                        },
+                        block -> recordResult(address, block::clone),
                         damage -> recordResult(address, () -> {
                             throw damage;
                         }));

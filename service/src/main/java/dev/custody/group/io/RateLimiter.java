@@ -46,6 +46,10 @@ public final class RateLimiter {
         return meter.computeRates(context.getLoop().getMonotonicMillis());
     }
 
+    boolean hasLimits() {
+        return findLimits() != null;
+    }
+
     /** Returns whether the next request must wait. */
     boolean isExhausted() {
         GroupSpec.Limits limits = findLimits();

@@ -3,16 +3,19 @@ package dev.custody.group.io;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a write at any alignment into whole blocks. Partly written blocks are completed here, on the primary, so that
+ * Turns writes at any alignment into whole blocks. Partly written blocks are completed here, on the primary, so that
  * storage and mirroring never depend on a block's earlier content. Blocks of zeroes become zero extents.
  */
 final class WriteEncoder {
@@ -20,18 +23,21 @@ final class WriteEncoder {
 
     private record DataBlock(byte[] source, int offset) {}
 
+    private final int diskNumber;
     private final List<Extent> extents = new ArrayList<>();
     private final List<DataBlock> dataBlocks = new ArrayList<>();
 
-    private WriteEncoder() {}
+    WriteEncoder(int diskNumber) {
+        this.diskNumber = diskNumber;
+    }
 
     /**
+     * Adds a write above the blocks of all earlier ones.
+     *
      * @param data the bytes to write, or null for zeroes
      * @param readBlock returns a copy of the current block at an aligned offset
      */
-    static BlockBatch encodeWrite(
-            int diskNumber, long offset, long length, byte @Nullable [] data, LongFunction<byte[]> readBlock) {
-        WriteEncoder encoder = new WriteEncoder();
+    void addWrite(long offset, long length, byte @Nullable [] data, LongFunction<byte[]> readBlock) {
         long endOffset = offset + length;
         for (long position = offset; position < endOffset; ) {
             long address = Blocks.toAddress(diskNumber, position);
@@ -45,29 +51,32 @@ final class WriteEncoder {
                         block,
                         skippedBytes,
                         (int) byteCount);
-                encoder.addBlock(address, block, 0);
+                addBlock(address, block, 0);
             } else if (data != null) {
-                encoder.addBlock(address, data, (int) (position - offset));
+                addBlock(address, data, (int) (position - offset));
             } else {
                 long blockCount = (endOffset - position) / BLOCK_BYTES;
-                encoder.addExtent(address, address + blockCount, true);
+                addExtent(address, address + blockCount, true);
                 byteCount = blockCount * BLOCK_BYTES;
             }
             position += byteCount;
         }
-        return encoder.buildBatch();
     }
 
-    private BlockBatch buildBatch() {
+    BlockBatch buildBatch(IntFunction<BlockBuffer> allocateBuffer) {
         int[] checksums = new int[dataBlocks.size()];
         for (int index = 0; index < checksums.length; index++) {
             DataBlock block = dataBlocks.get(index);
             checksums[index] = BlockBatch.computeChecksum(block.source(), block.offset());
         }
-        BlockBatch batch = BlockBatch.allocate(extents, checksums);
-        for (int index = 0; index < checksums.length; index++) {
-            DataBlock block = dataBlocks.get(index);
-            System.arraycopy(block.source(), block.offset(), batch.getBytes(), batch.getDataOffset(index), BLOCK_BYTES);
+        int dataBytes = checksums.length * BLOCK_BYTES;
+        BlockBatch batch = dataBytes < BlockBuffer.MIN_POOLED_BYTES || dataBytes > BlockBuffer.MAX_POOLED_BYTES
+                ? BlockBatch.allocate(extents, checksums)
+                : BlockBatch.joinParts(
+                        BlockBatch.encodeIndex(extents, checksums, 0).array(), allocateBuffer.apply(dataBytes));
+        try (BlockBuffer data = batch.retainData()) {
+            ByteBuffer content = data.getContent();
+            dataBlocks.forEach(block -> content.put(block.source(), block.offset(), BLOCK_BYTES));
         }
         return batch;
     }
@@ -80,9 +89,10 @@ final class WriteEncoder {
         addExtent(address, address + 1, zero);
     }
 
-    /** Adds the blocks that directly follow the last extent. */
     private void addExtent(long startAddress, long endAddress, boolean zero) {
-        boolean extendsLast = !extents.isEmpty() && extents.getLast().zero() == zero;
+        boolean extendsLast = !extents.isEmpty()
+                && extents.getLast().zero() == zero
+                && extents.getLast().endAddress() == startAddress;
         extents.add(new Extent(extendsLast ? extents.removeLast().startAddress() : startAddress, endAddress, zero));
     }
 }

@@ -37,7 +37,7 @@ public sealed interface GroupCommand {
     /** Applied by {@link PeerBranch}. */
     sealed interface BranchCommand extends GroupCommand {}
 
-    /** The entry's blocks are whole, even if the client's write was not aligned. */
+    /** One or more writes of a session, up to {@code sequence}. The blocks are whole, even if a write was not aligned. */
     @Stored("WriteBlocks")
     record WriteBlocks(
             @Stored("diskNumber") int diskNumber,

@@ -4,7 +4,7 @@ import dev.custody.storage.LogEntry;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps unapplied entries on the heap. An entry that is not yet durable has no other copy, and is never evicted. */
+/** Keeps unapplied entries in memory. An entry that is not yet durable has no other copy, and is never evicted. */
 public final class EntryCache {
     private record CachedEntry(LogEntry entry, long logEndOffset) {}
 

@@ -1,6 +1,7 @@
 package dev.custody.storage.log;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.LogEntry;
 import java.nio.ByteBuffer;
@@ -101,9 +102,7 @@ public record LogRecord(
     }
 
     RecordHeader createHeader(long stamp, int durableBytes) {
-        byte[] checkedBlocks =
-                blocks == null ? NO_BYTES : type == Type.INDEXED_ENTRY ? blocks.copyIndex() : blocks.getBytes();
-        int bodyChecksum = computeBodyChecksum(type, ByteBuffer.wrap(payload), ByteBuffer.wrap(checkedBlocks));
+        int bodyChecksum = computeOwnChecksum();
         return new RecordHeader(
                 stamp, durableBytes, type, groupId, term, index, payload.length, countBlockBytes(), bodyChecksum);
     }
@@ -114,6 +113,16 @@ public record LogRecord(
      */
     static int computeBodyChecksum(Type type, ByteBuffer... parts) {
         return computeChecksum(new CRC32C(), parts) ^ (type == Type.ENTRY ? computeChecksum(new CRC32(), parts) : 0);
+    }
+
+    private int computeOwnChecksum() {
+        ByteBuffer index = ByteBuffer.wrap(blocks == null ? NO_BYTES : blocks.copyIndex());
+        if (blocks == null || type == Type.INDEXED_ENTRY) {
+            return computeBodyChecksum(type, ByteBuffer.wrap(payload), index);
+        }
+        try (BlockBuffer data = blocks.retainData()) {
+            return computeBodyChecksum(type, ByteBuffer.wrap(payload), index, data.getContent());
+        }
     }
 
     private static int computeChecksum(Checksum checksum, ByteBuffer[] parts) {

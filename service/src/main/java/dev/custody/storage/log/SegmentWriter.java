@@ -1,6 +1,7 @@
 package dev.custody.storage.log;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
@@ -17,6 +18,9 @@ final class SegmentWriter {
 
     /** Under load, small batches alternate with large ones, which would overwrite the padding at once. */
     private static final int MIN_SMALL_BATCH_COUNT = 32;
+
+    /** For less data, a copy into the buffer costs less than a system call. */
+    private static final int MIN_UNCOPIED_BYTES = 64 << 10;
 
     record PlacedRecord(LogRecord record, long segmentNumber, int position) {}
 
@@ -102,7 +106,7 @@ final class SegmentWriter {
             appendBytes(ByteBuffer.wrap(placed.record().payload()));
             BlockBatch blocks = placed.record().blocks();
             if (blocks != null) {
-                appendBytes(ByteBuffer.wrap(blocks.getBytes()));
+                appendBlocks(blocks);
             }
         }
         padSegment(durableBytes);
@@ -117,6 +121,20 @@ final class SegmentWriter {
         if (endPosition > fileLength && smallBatchCount >= MIN_SMALL_BATCH_COUNT) {
             appendBytes(ByteBuffer.allocate(paddingBytes));
             fileLength = (long) endPosition + paddingBytes;
+        }
+    }
+
+    private void appendBlocks(BlockBatch blocks) {
+        appendBytes(ByteBuffer.wrap(blocks.copyIndex()));
+        try (BlockBuffer data = blocks.retainData()) {
+            ByteBuffer content = data.getContent();
+            if (content.isDirect() && content.remaining() >= MIN_UNCOPIED_BYTES) {
+                flushBuffer();
+                volume.write(fileName, bufferPosition, content);
+                bufferPosition += blocks.getDataByteCount();
+            } else {
+                appendBytes(content);
+            }
         }
     }
 

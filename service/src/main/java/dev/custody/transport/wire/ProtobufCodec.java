@@ -52,14 +52,17 @@ public final class ProtobufCodec<T> {
         return encodeFields(value, new FieldWriter.Counter(false), maxBytes, allocateBuffer);
     }
 
-    /** Omits the data blocks of the one batch in {@code value}, which the caller passes to {@link #decodeWithBlockData}. */
+    /** Omits the data blocks of the batches in {@code value}, which the caller passes to {@link #decodeWithBlockData}. */
     public ByteBuf encodeWithoutBlockData(T value, int maxBytes, IntFunction<ByteBuf> allocateBuffer) {
         return encodeFields(value, new FieldWriter.Counter(true), maxBytes, allocateBuffer);
     }
 
-    /** Verifies {@code data} against its checksums in {@code body}. The result has its own reference to it. */
+    /** Verifies {@code data} against its checksums in {@code body}. The result has its own references to it. */
     public T decodeWithBlockData(ByteBuf body, BlockBuffer data) throws IOException {
-        return ScopedValue.where(Scalar.DETACHED_DATA, data).call(() -> decodeValue(body));
+        var detachedData = new DetachedData(data);
+        T value = ScopedValue.where(DetachedData.CURRENT, detachedData).call(() -> decodeValue(body));
+        detachedData.checkConsumed();
+        return value;
     }
 
     private ByteBuf encodeFields(

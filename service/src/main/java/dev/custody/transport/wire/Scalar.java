@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import dev.custody.model.BlockBatch;
-import dev.custody.model.BlockBuffer;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +18,6 @@ enum Scalar implements ValueType {
     STRING,
     BYTES,
     BLOCKS;
-
-    /** The data blocks of the batch in the message that is being read, if they were sent outside it. */
-    static final ScopedValue<BlockBuffer> DETACHED_DATA = ScopedValue.newInstance();
 
     /** Returns the value of a primitive field that is absent. */
     @Nullable
@@ -76,13 +72,6 @@ enum Scalar implements ValueType {
     }
 
     private static BlockBatch createBatch(byte[] bytes) throws IOException {
-        if (!DETACHED_DATA.isBound()) {
-            return BlockBatch.wrap(bytes);
-        }
-        BlockBatch blocks = BlockBatch.joinParts(bytes, DETACHED_DATA.get().createReference());
-        if (!blocks.hasValidChecksums()) {
-            throw new IOException("a block does not match its checksum");
-        }
-        return blocks;
+        return DetachedData.CURRENT.isBound() ? DetachedData.CURRENT.get().takeBatch(bytes) : BlockBatch.wrap(bytes);
     }
 }

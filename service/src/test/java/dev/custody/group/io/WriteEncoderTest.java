@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.Extent;
+import dev.custody.simulation.BufferLedger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -32,12 +33,13 @@ class WriteEncoderTest {
             }
             System.arraycopy(data, 0, expectedDisk, offset, length);
 
-            BlockBatch batch = WriteEncoder.encodeWrite(
-                    DISK_NUMBER,
+            var encoder = new WriteEncoder(DISK_NUMBER);
+            encoder.addWrite(
                     offset,
                     length,
                     isZeroing ? null : data,
                     blockOffset -> Arrays.copyOfRange(actualDisk, (int) blockOffset, (int) blockOffset + BLOCK_BYTES));
+            BlockBatch batch = encoder.buildBatch(new BufferLedger()::allocateBuffer);
             batch.copyTo(Blocks.toAddress(DISK_NUMBER, 0), 0, actualDisk);
 
             assertThat(batch.hasValidChecksums()).isTrue();
@@ -49,7 +51,9 @@ class WriteEncoderTest {
 
     @Test
     void zeroesTerabytesWithOneExtent() {
-        BlockBatch batch = WriteEncoder.encodeWrite(0, 512, 4L << 40, null, _ -> new byte[BLOCK_BYTES]);
+        var encoder = new WriteEncoder(0);
+        encoder.addWrite(512, 4L << 40, null, _ -> new byte[BLOCK_BYTES]);
+        BlockBatch batch = encoder.buildBatch(new BufferLedger()::allocateBuffer);
 
         assertThat(batch.listExtents()).containsExactly(new Extent(0, (1L << 30) + 1, true));
     }
