@@ -1,5 +1,7 @@
 package dev.custody.runtime;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.custody.model.BlockBuffer.MAX_POOLED_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -32,6 +34,21 @@ class BlockBufferPoolTest {
             System.gc();
             return acquiresNativeBuffer();
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16 << 10, (16 << 10) + 1, 32 << 10, 100 << 10, 256 << 10, (256 << 10) + 1})
+    void recyclesABufferOfAnySizeOnceItsLastSliceIsClosed(int byteCount) {
+        var largePool = new BlockBufferPool(64 << 20);
+        BlockBuffer whole = largePool.acquireBuffer(byteCount);
+        BlockBuffer slice = whole.createSlice(byteCount - 1, 1);
+        slice.getContent().put((byte) 42);
+
+        whole.close();
+        assertThat(largePool.acquireBuffer(byteCount).getContent().get(byteCount - 1)).isZero();
+        slice.close();
+
+        assertThat(largePool.acquireBuffer(byteCount).getContent().get(byteCount - 1)).isEqualTo((byte) 42);
     }
 
     private boolean acquiresNativeBuffer() {
