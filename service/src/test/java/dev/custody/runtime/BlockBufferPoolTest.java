@@ -1,13 +1,13 @@
 package dev.custody.runtime;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.custody.model.BlockBuffer.MAX_POOLED_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.custody.model.BlockBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockBufferPoolTest {
     private final BlockBufferPool pool = new BlockBufferPool(MAX_POOLED_BYTES);
@@ -45,10 +45,12 @@ class BlockBufferPoolTest {
         slice.getContent().put((byte) 42);
 
         whole.close();
-        assertThat(largePool.acquireBuffer(byteCount).getContent().get(byteCount - 1)).isZero();
+        assertThat(largePool.acquireBuffer(byteCount).getContent().get(byteCount - 1))
+                .isZero();
         slice.close();
 
-        assertThat(largePool.acquireBuffer(byteCount).getContent().get(byteCount - 1)).isEqualTo((byte) 42);
+        assertThat(largePool.acquireBuffer(byteCount).getContent().get(byteCount - 1))
+                .isEqualTo((byte) 42);
     }
 
     private boolean acquiresNativeBuffer() {

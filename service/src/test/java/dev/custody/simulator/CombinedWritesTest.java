@@ -1,7 +1,5 @@
 package dev.custody.simulator;
 
-import dev.custody.storage.StorageOptions;
-import java.util.Arrays;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,14 +13,17 @@ import dev.custody.replication.ReplicationMessage.AppendEntries;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
 import dev.custody.simulation.BufferLedger;
 import dev.custody.simulation.NetworkFabric;
+import dev.custody.storage.StorageOptions;
 import dev.custody.transport.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,7 +85,8 @@ final class CombinedWritesTest {
 
     @Test
     void appliesNoWriteAgainWhenPartOfAnEntryIsResentToTheNextPrimary() {
-        network.setDropFilter(message -> message instanceof GroupMessage.Response response && response.callId() % 2 == 0);
+        network.setDropFilter(
+                message -> message instanceof GroupMessage.Response response && response.callId() % 2 == 0);
         for (int index = 0; index < 8; index++) {
             sendWrite(index * BLOCK_BYTES, BLOCK_BYTES);
         }
@@ -117,7 +119,7 @@ final class CombinedWritesTest {
         BufferLedger buffers = pair.scheduler.getBuffers();
         long initialOpenCount = buffers.countOpenBuffers();
 
-        sendRandomBursts(1);
+        LongStream.range(1, 4).forEach(this::sendRandomBursts);
 
         awaitAndVerifyWrites();
         pair.scheduler.runFor(Duration.ofSeconds(1));
@@ -170,7 +172,8 @@ final class CombinedWritesTest {
                 Duration.ofMinutes(10));
         assertThat(replies).allMatch(reply -> reply.join().error() == null);
         var read = new GroupRequest.Read(disk.attachment(), 0, DISK_BYTES);
-        assertThat(Arrays.mismatch(pair.north.awaitReply(GROUP_NAME, read).data(), expectedData)).isEqualTo(-1);
+        assertThat(Arrays.mismatch(pair.north.awaitReply(GROUP_NAME, read).data(), expectedData))
+                .isEqualTo(-1);
     }
 
     /** Drops nothing. */
@@ -178,10 +181,12 @@ final class CombinedWritesTest {
         if (message instanceof ReplicationBatch batch) {
             for (Message content : batch.messages()) {
                 if (content instanceof AppendEntries append) {
-                    append.entries().stream().filter(entry -> entry.blocks() != null).forEach(entry -> {
-                        entryIndexes.add(entry.index());
-                        stripeIndexes.add(batch.stripeIndex());
-                    });
+                    append.entries().stream()
+                            .filter(entry -> entry.blocks() != null)
+                            .forEach(entry -> {
+                                entryIndexes.add(entry.index());
+                                stripeIndexes.add(batch.stripeIndex());
+                            });
                 }
             }
         }

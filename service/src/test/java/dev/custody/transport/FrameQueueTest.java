@@ -1,19 +1,13 @@
 package dev.custody.transport;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.netty.handler.codec.DecoderException;
-import dev.custody.model.Wire;
-import dev.custody.model.Extent;
-import dev.custody.model.BlockBuffer;
-import dev.custody.model.BlockBatch;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.ByteBuffer;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
+import dev.custody.model.Extent;
+import dev.custody.model.Wire;
 import dev.custody.runtime.flow.Flow;
 import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.simulation.Scheduler;
@@ -22,13 +16,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class FrameQueueTest {
@@ -155,7 +155,7 @@ final class FrameQueueTest {
     }
 
     private List<byte[]> receiveBodies() {
- deliverOutput();
+        deliverOutput();
         List<byte[]> bodies = new ArrayList<>();
         for (ByteBuf body = receiver.readInbound(); body != null; body = receiver.readInbound()) {
             bodies.add(ByteBufUtil.getBytes(body));
