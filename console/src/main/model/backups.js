@@ -41,7 +41,7 @@ const MIN_INTERVAL_MILLIS = 5_000;
 
 /** @param {Schema<'BackupView'>} backup */
 export function isRecoveryPoint({ cause }) {
-  return cause === 'manual' || cause === 'schedule';
+  return cause === 'manual' || cause === 'schedule' || cause === 'remove_disks';
 }
 
 /** Orders one region's points by time, each with its changes since the previous one. @param {Schema<'BackupView'>[]} points @returns {PointChange[]} */

@@ -14,11 +14,14 @@ import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
 import dev.custody.custody.Refusal;
+import dev.custody.group.backup.DiskOrigins;
+import dev.custody.group.backup.RetainedDisks;
 import dev.custody.group.command.ServerCheck;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSource;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
@@ -28,14 +31,19 @@ import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.SpecDifference;
+import dev.custody.model.SpecEffect;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +52,11 @@ import org.jspecify.annotations.Nullable;
 final class GroupFileApplier {
     /** Covers the election of a new group's first primary. */
     private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
+
+    /** Managed servers that need longer to stop make the client repeat its request. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Region region;
     private final GroupCalls calls;
@@ -54,9 +67,12 @@ final class GroupFileApplier {
     }
 
     /** Each group refuses its spec if it has changed since the state that was read before {@code checkNotSuperseded}. */
-    ApplyResult applyFile(GroupFile file, boolean dryRun, boolean force, ApiCall call) {
+    ApplyResult applyFile(GroupFile file, boolean dryRun, ApiCall call) {
         Map<String, ValidGroup> groups = validateFile(file);
         groups.keySet().forEach(CallerScope::checkGroup);
+        groups.values()
+                .forEach(group ->
+                        group.sources().values().forEach(source -> CallerScope.checkGroup(source.getGroupName())));
         ChangeScope scope = ChangeScope.createForApply(groups.keySet());
         call.beginChange(scope);
         Set<String> placedNames = groups.keySet().stream()
@@ -87,8 +103,10 @@ final class GroupFileApplier {
                 details,
                 changes,
                 true,
-                force,
                 call);
+        listPendingGroups(changes).stream()
+                .filter(name -> !placedNames.contains(name))
+                .forEach(name -> checkSourcesOfNewGroup(requireNonNull(groups.get(name)), changes));
         if (hasRejection(changes)) {
             listPendingGroups(changes)
                     .forEach(name -> changes.put(
@@ -112,7 +130,6 @@ final class GroupFileApplier {
                     details,
                     changes,
                     false,
-                    force,
                     call);
         }
         return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
@@ -209,7 +226,13 @@ final class GroupFileApplier {
         return group.spec().equals(detail.spec())
                 ? createChange(name, Change.UNCHANGED, "")
                 : new GroupChange(
-                        name, Change.UPDATED, null, "", SpecDifference.compareSpecs(detail.spec(), group.spec()));
+                        name,
+                        Change.UPDATED,
+                        null,
+                        "",
+                        SpecDifference.compareSpecs(detail.spec(), group.spec()),
+                        List.of(),
+                        null);
     }
 
     private void createPlacements(List<String> groupNames) {
@@ -242,25 +265,25 @@ final class GroupFileApplier {
             Map<String, GroupReply.Detail> details,
             Map<String, GroupChange> changes,
             boolean dryRun,
-            boolean force,
             ApiCall call) {
-        Map<String, GroupReply.Command> replies = calls.callGroups(
-                groupNames,
-                name -> new GroupRequest.ApplySpec(
-                        requireNonNull(groups.get(name)).spec(),
-                        dryRun,
-                        details.containsKey(name)
-                                ? requireNonNull(details.get(name)).logIndex()
-                                : 0L,
-                        force,
-                        call.getRequestId(),
-                        call.getCaller().name()),
-                APPLY_TIMEOUT);
+        Function<String, GroupRequest<GroupReply.Command>> createRequest = name -> new GroupRequest.ApplySpec(
+                requireNonNull(groups.get(name)).spec(),
+                dryRun,
+                details.containsKey(name) ? requireNonNull(details.get(name)).logIndex() : 0L,
+                call.getFlag("force"),
+                call.getRequestId(),
+                call.getCaller().name(),
+                call.getFlag("remove_disks"),
+                requireNonNull(groups.get(name)).sources());
+        Map<String, GroupReply.Command> replies = callUntilServersStop(groupNames, createRequest);
         for (String name : groupNames) {
             GroupReply.Command reply = replies.get(name);
             if (reply == null) {
                 changes.put(name, createTimeoutFailure(name));
-            } else if (reply.result().outcome() != Outcome.DONE) {
+            } else if (reply.result().outcome() == Outcome.DONE
+                    || reply.result().outcome() == Outcome.RUNNING) {
+                changes.computeIfPresent(name, (_, planned) -> addReply(planned, reply));
+            } else {
                 CommandResult result = reply.result();
                 changes.put(
                         name,
@@ -271,6 +294,67 @@ final class GroupFileApplier {
                                 result.message()));
             }
         }
+    }
+
+    private Map<String, GroupReply.Command> callUntilServersStop(
+            List<String> groupNames, Function<String, GroupRequest<GroupReply.Command>> createRequest) {
+        long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+        Map<String, GroupReply.Command> replies =
+                new HashMap<>(calls.callGroups(groupNames, createRequest, APPLY_TIMEOUT));
+        while (System.nanoTime() - deadlineNanos < 0) {
+            List<String> stoppingNames = replies.entrySet().stream()
+                    .filter(entry -> entry.getValue().result().outcome() == Outcome.RUNNING)
+                    .map(Map.Entry::getKey)
+                    .toList();
+            if (stoppingNames.isEmpty()) {
+                break;
+            }
+            LockSupport.parkNanos(STOP_POLL_INTERVAL.toNanos());
+            stoppingNames.forEach(replies::remove);
+            replies.putAll(calls.callGroups(stoppingNames, createRequest, APPLY_TIMEOUT));
+        }
+        return replies;
+    }
+
+    /** The check's effects stay, because they name the servers that have stopped since. */
+    private static GroupChange addReply(GroupChange planned, GroupReply.Command reply) {
+        boolean isStopping = reply.result().outcome() == Outcome.RUNNING;
+        return new GroupChange(
+                planned.group(),
+                isStopping ? Change.STOPPING : planned.change(),
+                null,
+                isStopping ? reply.result().message() : "",
+                planned.differences(),
+                planned.effects().isEmpty() ? reply.effects() : planned.effects(),
+                reply.result().backupId());
+    }
+
+    /** A group without a placement has no primary to check the sources of its disks. */
+    private void checkSourcesOfNewGroup(ValidGroup group, Map<String, GroupChange> changes) {
+        String name = group.spec().name();
+        List<SpecEffect> effects = new ArrayList<>();
+        for (Map.Entry<String, DiskSource> entry : group.sources().entrySet()) {
+            DiskSource source = entry.getValue();
+            GroupReply.RetainedDisk disk = region.findPlacement(source.getGroupName()) == null
+                    ? RetainedDisks.refuseUnknownBackup(region.getName(), source)
+                    : calls.callGroups(
+                                    List.of(source.getGroupName()),
+                                    _ -> new GroupRequest.RetainDisk(source, name, null),
+                                    APPLY_TIMEOUT)
+                            .get(source.getGroupName());
+            if (disk == null) {
+                changes.put(name, createTimeoutFailure(name));
+                return;
+            }
+            var retention = new DiskOrigins.Retention(entry.getKey(), source, null, disk);
+            CommandResult failure = retention.findFailure(group.spec());
+            if (failure != null) {
+                changes.put(name, new GroupChange(name, Change.REFUSED, failure.reason(), failure.message()));
+                return;
+            }
+            effects.add(retention.toEffect());
+        }
+        changes.put(name, new GroupChange(name, Change.CREATED, null, "", List.of(), effects, null));
     }
 
     private static List<String> listPendingGroups(Map<String, GroupChange> changes) {

@@ -50,10 +50,10 @@ final class GroupRoutes {
                 Route.createChange(
                         "/v1/groups/apply",
                         "apply_groups",
-                        call -> applier.applyFile(
-                                call.readBody(GroupFile.class), call.getFlag("dry_run"), call.getFlag("force"), call),
+                        call -> applier.applyFile(call.readBody(GroupFile.class), call.getFlag("dry_run"), call),
                         "dry_run",
-                        "force"),
+                        "force",
+                        "remove_disks"),
                 Route.createGet("/v1/groups/{name}", call -> showGroup(call.getPathParameter("name"))),
                 Route.createGet("/v1/groups/{name}/history", call -> showHistory(call.getPathParameter("name"))),
                 Route.createGet("/v1/groups/{name}/diff", call -> diffGroup(call.getPathParameter("name"))));

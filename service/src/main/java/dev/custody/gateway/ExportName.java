@@ -1,5 +1,6 @@
 package dev.custody.gateway;
 
+import dev.custody.model.DiskSource;
 import dev.custody.model.Names;
 import dev.custody.model.Shards;
 import java.util.UUID;
@@ -29,7 +30,6 @@ public record ExportName(
     private static final String READ_ONLY_PREFIX = "read-only:";
     private static final Pattern LIVE_DISK = Pattern.compile(
             "([^/]+)/([^@]+)(?:@([0-9]{1,18})(?:/([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})|/([0-9]{1,18}))?)?");
-    private static final Pattern BACKUP_DISK = Pattern.compile("(?:backup|fork):([A-Za-z0-9._-]{1,128})/(.+)");
 
     public ExportName(String groupName, String diskName, @Nullable Long epoch, @Nullable String backupId) {
         this(groupName, diskName, epoch, backupId, null, null, false);
@@ -37,13 +37,9 @@ public record ExportName(
 
     /** Returns null if {@code text} is malformed. */
     public static @Nullable ExportName parseName(String text) {
-        Matcher backup = BACKUP_DISK.matcher(text);
-        if (backup.matches()) {
-            String backupId = text.startsWith("fork:") ? Names.formatForkId(backup.group(1)) : backup.group(1);
-            String groupName = Names.findGroupOfBackup(backup.group(1));
-            return groupName != null && Names.isValidName(backup.group(2))
-                    ? new ExportName(groupName, backup.group(2), null, backupId)
-                    : null;
+        DiskSource source = DiskSource.parseExportName(text);
+        if (source != null) {
+            return new ExportName(source.getGroupName(), source.diskName(), null, source.backupId());
         }
         boolean isReadOnly = text.startsWith(READ_ONLY_PREFIX);
         Matcher live = LIVE_DISK.matcher(isReadOnly ? text.substring(READ_ONLY_PREFIX.length()) : text);

@@ -4,12 +4,15 @@ import dev.custody.group.backup.CloneBlocks;
 import dev.custody.group.backup.CloneCompletion;
 import dev.custody.group.backup.CloneRequests;
 import dev.custody.group.backup.CloneSource;
+import dev.custody.group.backup.DiskOrigins;
 import dev.custody.group.backup.Divergence;
 import dev.custody.group.backup.GroupBackups;
+import dev.custody.group.backup.RetainedDisks;
 import dev.custody.group.backup.SnapshotPins;
 import dev.custody.group.command.AuditExport;
 import dev.custody.group.command.AutomaticTakeover;
 import dev.custody.group.command.CustodyCommands;
+import dev.custody.group.command.DiskRemoval;
 import dev.custody.group.command.FailoverSource;
 import dev.custody.group.command.FailoverTarget;
 import dev.custody.group.command.GroupChanges;
@@ -91,6 +94,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final SnapshotPins snapshotPins;
     private final AuditExport audit;
     private final CloneSource cloneSource;
+    private final DiskOrigins diskOrigins;
+    private final RetainedDisks retainedDisks;
     private final CloneRequests cloneRequests;
     private final CloneCompletion cloneCompletion;
     private final GroupBackups backups;
@@ -134,7 +139,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
         this.failoverSource = new FailoverSource(context, mirror, servers);
         this.failoverTarget = new FailoverTarget(context, mirror);
-        this.specs = new SpecChanges(context, mirror);
+
         this.divergence = new Divergence(context);
         this.snapshotPins = new SnapshotPins(context);
         this.audit = new AuditExport(context, shard.context().audit());
@@ -152,6 +157,10 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.transfers(),
                 shard.context().servers(),
                 rateLimiter);
+        this.diskOrigins = new DiskOrigins(context, shard.context().catalog(), otherGroups);
+        this.retainedDisks = new RetainedDisks(context, backups.getDeletions(), otherGroups);
+        this.specs = new SpecChanges(
+                context, mirror, new DiskRemoval(context, servers, backups.getCreation()), diskOrigins, servers);
         CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
         this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
@@ -266,7 +275,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     }
 
     private boolean mayReadOrigin(GroupRequest.Read read) {
-        return context.getCommitted().getOrigin() != null && read.attachment().backupId() == null;
+        return context.getCommitted().findOrigin(read.attachment().diskNumber()) != null
+                && read.attachment().backupId() == null;
     }
 
     /** The lease has been checked, so the reservation waits only for the disk and the caller's connection. */
@@ -379,6 +389,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                         change.target(),
                         change.force());
             case GroupRequest.CreateClone create -> specs.createClone(create, respond);
+            case GroupRequest.RetainDisk retain -> retainedDisks.retainDisk(retain, respond);
+            case GroupRequest.CheckOrigin check -> diskOrigins.checkOrigin(check, respond);
             case GroupRequest.ReleaseOrigin release -> cloneSource.releaseOrigin(release, respond);
         }
     }
@@ -440,6 +452,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         automaticTakeover.advance(nowMillis);
         audit.advance();
         cloneSource.advance();
+        retainedDisks.advance(nowMillis);
         cloneCompletion.advance();
         backups.advance(nowMillis);
         new StateLimits(context).trimHistory();

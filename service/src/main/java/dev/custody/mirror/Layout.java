@@ -6,9 +6,11 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.PointSchedule;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group's spec with its disk numbers, which are the indexes of {@code diskNames}. A spec change only appends to them,
- * so a disk keeps its block addresses.
+ * so a disk keeps its block addresses. A removed disk keeps its number, with erased blocks, for a later disk of that name.
  *
  * @param lastDeletion the latest deletion of a group of this name. A standby can skip that deletion's own snapshot
  * @param removedSchedules the last recovery point schedules, if {@code spec} no longer has any
@@ -77,6 +79,17 @@ public record Layout(
                 .filter(disk -> disk.name().equals(diskName))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Lists the numbers of the disks that {@code other} lacks. */
+    public List<Integer> listDiskNumbersMissingIn(GroupSpec other) {
+        Set<String> missingNames =
+                spec.listDisks().stream().map(DiskSpec::name).collect(Collectors.toCollection(HashSet::new));
+        other.listDisks().forEach(disk -> missingNames.remove(disk.name()));
+        return IntStream.range(0, diskNames.size())
+                .filter(number -> missingNames.contains(diskNames.get(number)))
+                .boxed()
+                .toList();
     }
 
     /** Returns whether each number that both layouts use names the same disk. */

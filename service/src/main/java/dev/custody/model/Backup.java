@@ -171,6 +171,10 @@ public record Backup(
         @Wire(7)
         @Stored("MANUAL")
         MANUAL,
+        /** A recovery point that keeps the last state before an apply removed disks. */
+        @Wire(40)
+        @Stored("REMOVE_DISKS")
+        REMOVE_DISKS,
         /** A recovery point that the group's {@link PointSchedule} has created. */
         @Wire(31)
         @Stored("SCHEDULE")
@@ -182,7 +186,7 @@ public record Backup(
 
         /** A recovery point is a snapshot of disks that remain in use. */
         public boolean isRecoveryPoint() {
-            return this == MANUAL || this == SCHEDULE;
+            return this == MANUAL || this == SCHEDULE || this == REMOVE_DISKS;
         }
     }
 

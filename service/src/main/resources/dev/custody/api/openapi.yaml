@@ -326,6 +326,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/DryRun'
         - $ref: '#/components/parameters/ForceCreation'
+        - $ref: '#/components/parameters/RemoveDisks'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/GroupFile'}}}
@@ -649,10 +650,17 @@ components:
     UntilMillis: {name: until_millis, in: query, description: Exclusive, schema: {type: integer, format: int64}}
     DryRun: {name: dry_run, in: query, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
+    RemoveDisks:
+      name: remove_disks
+      in: query
+      description: >-
+        Remove the disks and servers that the file omits, and keep a backup for 24 hours. Repeat the request at once for
+        each group whose change is stopping
+      schema: {type: boolean, default: false}
     ForceCreation:
       name: force
       in: query
-      description: Create a deleted group again although its former clients could reconnect
+      description: Create a deleted group or a removed disk again although its former clients could reconnect
       schema: {type: boolean, default: false}
     DurationSeconds:
       name: duration_seconds
@@ -747,7 +755,7 @@ components:
              internal_error, unavailable]
     ApplyResult.Change:
       type: string
-      enum: [created, updated, unchanged, skipped, refused, failed]
+      enum: [created, updated, unchanged, stopping, skipped, refused, failed]
     GroupSpec.RpoPolicy:
       type: string
       enum: [enforce, report, strict]
@@ -871,6 +879,17 @@ components:
           description: The keys that an update changes
           type: array
           items: {$ref: '#/components/schemas/SpecDifference'}
+        effects: {type: array, items: {$ref: '#/components/schemas/SpecEffect'}}
+        backup_id: {description: The backup that keeps the removed disks, type: [string, 'null']}
+    SpecEffect:
+      type: object
+      properties:
+        kind: {$ref: '#/components/schemas/SpecEffect.Kind'}
+        name: {description: A disk or a server, type: string}
+        detail: {type: string}
+    SpecEffect.Kind:
+      type: string
+      enum: [remove_disk, copy_disk, restart_server, stop_server]
     AttachmentList:
       type: object
       properties:
@@ -940,7 +959,7 @@ components:
         request_id: {type: string}
         operator: {type: string}
         spec: {$ref: '#/components/schemas/GroupSpec'}
-        cause: {type: string, enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, schedule, fork]}
+        cause: {type: string, enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, schedule, remove_disks, fork]}
         held: {type: boolean}
         stored_in:
           description: The region that holds this backup or copy
@@ -1099,6 +1118,7 @@ components:
           description: A multiple of 512 bytes, such as 64GiB
           type: string
         size_bytes: {type: integer, format: int64, description: In place of size}
+        from: {type: string, description: 'The initial content, as backup:ID/DISK or fork:ID/DISK. Ignored once the disk exists'}
     GroupHistory:
       type: object
       properties:
@@ -1397,7 +1417,7 @@ components:
         cause:
           description: Only the backups of this cause. Without it, scheduled points match only by ID
           type: [string, 'null']
-          enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, schedule, null]
+          enum: [stand_down, restore_in_place, delete_group, peer_branch, manual, schedule, remove_disks, null]
         confirmed_ids:
           description: If not null, a new job acts on exactly these backups, and any other match fails unchanged
           type: [array, 'null']

@@ -119,6 +119,15 @@ class LimitedTokenTest {
     }
 
     @Test
+    void forbidsADiskFromAnotherTeamsBackup() {
+        api.expectError(
+                "POST",
+                "/v1/groups/apply",
+                "{'groups': [{'name': 'web-2', 'active_region': 'north', 'servers': [{'name': 'a', 'disks': [{'name': 'a', 'size': '1GiB', 'from': 'backup:payroll.e1-00000000/data'}]}]}]}",
+                FORBIDDEN);
+    }
+
+    @Test
     void selectsOnlyItsGroupsAndSharesThatJobWithNoOtherScope() {
         assertThat(api.post("/v1/jobs", PAUSE_ALL.formatted("team"), JobView.class)
                         .results())

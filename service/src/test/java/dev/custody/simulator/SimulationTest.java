@@ -52,6 +52,21 @@ class SimulationTest {
     }
 
     @Test
+    void keepsRemovedAndCopiedDisksThroughSplits() {
+        runSeeds(DiskLifecycleSimulation::new, Math.ceilDiv(SEED_COUNT, 10));
+    }
+
+    /** Guards against a schedule whose changes are all refused. */
+    @Test
+    void removesAndCopiesDisksInSomeSeed() {
+        assertThat(LongStream.range(0, 10)
+                        .mapToObj(DiskLifecycleSimulation::new)
+                        .peek(SeededRun::run)
+                        .anyMatch(DiskLifecycleSimulation::hasRemovedAndCopiedDisks))
+                .isTrue();
+    }
+
+    @Test
     void keepsOneWriterPerDiskThroughServerMoves() {
         runSeeds(ServerMoveSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
     }

@@ -9,6 +9,7 @@ import dev.custody.model.AuditEvent;
 import dev.custody.model.GroupSpec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SpecAuditTest {
@@ -21,7 +22,8 @@ class SpecAuditTest {
         String expectedDetail = "rpo_policy: \"enforce\" -> \"report\"";
         pair.north.region().setAuditDelay(Duration.ofHours(1));
         for (boolean dryRun : List.of(true, false, false)) {
-            pair.north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, dryRun, null, false, "relax", "ann"));
+            pair.north.awaitReply(
+                    GROUP_NAME, new GroupRequest.ApplySpec(spec, dryRun, null, false, "relax", "ann", false, Map.of()));
         }
         pair.scheduler.runFor(Duration.ofSeconds(1));
 

@@ -6,6 +6,7 @@ import dev.custody.control.PeerDirectoryMessage;
 import dev.custody.control.RegionIdentity;
 import dev.custody.formats.GoldenFiles;
 import dev.custody.group.peer.PathMessage;
+import dev.custody.group.primary.CommandResults;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupMessage;
@@ -16,6 +17,7 @@ import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
+import dev.custody.model.DiskSource;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
@@ -169,6 +171,11 @@ final class MessageFuzzTest {
                                 new GroupRequest.CreateClone(
                                         "r", "o", "g", "b", Layout.create(spec), false, 1, true, 4096)),
                         new GroupMessage.Call(id, 1, new GroupRequest.ReleaseOrigin("r")),
+                        new GroupMessage.Call(id, 1, new GroupRequest.CheckOrigin("r")),
+                        new GroupMessage.Call(
+                                id, 1, new GroupRequest.RetainDisk(new DiskSource("g.b", "data"), "g", "r")),
+                        new GroupMessage.Response(
+                                id, 1, new GroupReply.RetainedDisk(CommandResults.createDone("", 1), 1, 512, 512)),
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.ListBackupChanges(new Attachment(0, 512, 0, "b"), 0)),
                         new GroupMessage.Call(id, 1, new GroupRequest.PrioritizeResync("r", 1, 1)),

@@ -174,12 +174,16 @@ public final class ApiClient {
     }
 
     public ApplyResult applyGroups(GroupFile file, boolean dryRun) {
-        return applyGroups(file, dryRun, false);
+        return applyGroups(file, dryRun, false, false);
     }
 
-    public ApplyResult applyGroups(GroupFile file, boolean dryRun, boolean force) {
+    public ApplyResult applyGroups(GroupFile file, boolean dryRun, boolean force, boolean removesDisks) {
         return sendChange(
-                "/v1/groups/apply?dry_run=" + dryRun + (force ? "&force=true" : ""), file, ApplyResult.class, dryRun);
+                "/v1/groups/apply?dry_run=" + dryRun + (force ? "&force=true" : "")
+                        + (removesDisks ? "&remove_disks=true" : ""),
+                file,
+                ApplyResult.class,
+                dryRun);
     }
 
     /** Omits the groups that this region does not know. */

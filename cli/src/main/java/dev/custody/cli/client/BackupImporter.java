@@ -86,8 +86,7 @@ public final class BackupImporter {
                     Change.REFUSED,
                     RefusalReason.GROUP_EXISTS,
                     "group %s exists; choose another name or, to continue an import, repeat it with its --request-id"
-                            .formatted(order.groupName()),
-                    List.of());
+                            .formatted(order.groupName()));
         }
         return result.outcome() == Outcome.DONE ? applySpec(buildFinalSpec(order.startServers()), true) : result;
     }
@@ -172,7 +171,8 @@ public final class BackupImporter {
                         dryRun ? cluster : cluster.restrictToRegion(order.regionName()),
                         deadline,
                         warningListener,
-                        order.force())
+                        order.force(),
+                        false)
                 .applyFile(file, dryRun).stream()
                         .min(Comparator.comparing(
                                 result -> result.outcome() == Outcome.DONE || result.outcome() == Outcome.CANCELLED))

@@ -9,6 +9,7 @@ import dev.custody.api.model.GroupFile;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.SpecDifference;
+import dev.custody.model.SpecEffect;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,19 +36,40 @@ public final class GroupApplier {
             Change change,
             @Nullable RefusalReason reason,
             String message,
-            List<SpecDifference> differences) {}
+            List<SpecDifference> differences,
+            List<SpecEffect> effects,
+            @Nullable String backupId) {
+        public Result(
+                String group,
+                @Nullable String region,
+                Outcome outcome,
+                Change change,
+                @Nullable RefusalReason reason,
+                String message) {
+            this(group, region, outcome, change, reason, message, List.of(), List.of(), null);
+        }
+    }
 
     private final ClusterClient cluster;
     private final OutageRetrier retrier;
+    private final Deadline deadline;
     private final boolean force;
+    private final boolean removesDisks;
     private final Consumer<String> warningListener;
 
     public GroupApplier(ClusterClient cluster, Deadline deadline, Consumer<String> warningListener) {
-        this(cluster, deadline, warningListener, false);
+        this(cluster, deadline, warningListener, false, false);
     }
 
-    /** {@code force} creates a deleted group again although its former clients could reconnect. */
-    public GroupApplier(ClusterClient cluster, Deadline deadline, Consumer<String> warningListener, boolean force) {
+    /** {@code force} creates a deleted group or a removed disk again although its former clients could reconnect. */
+    public GroupApplier(
+            ClusterClient cluster,
+            Deadline deadline,
+            Consumer<String> warningListener,
+            boolean force,
+            boolean removesDisks) {
+        this.deadline = deadline;
+        this.removesDisks = removesDisks;
         this.force = force;
         this.cluster = cluster;
         this.warningListener = warningListener;
@@ -99,7 +121,7 @@ public final class GroupApplier {
 
     private ApplyResult checkFile(ApiClient region, GroupFile file) {
         return convertRefusal(
-                () -> region.applyGroups(file, true, force),
+                () -> region.applyGroups(file, true, force, removesDisks),
                 message -> new ApplyResult(
                         region.getRegionName(),
                         true,
@@ -116,7 +138,7 @@ public final class GroupApplier {
             return new ApplyResult(region.getRegionName(), false, List.of());
         }
         return convertRefusal(
-                () -> retrier.retryRequest(() -> region.applyGroups(new GroupFile(groups), false, force)),
+                () -> applyUntilServersStop(region, groups),
                 message -> new ApplyResult(
                         region.getRegionName(),
                         false,
@@ -126,6 +148,37 @@ public final class GroupApplier {
                                         ? change
                                         : createRefusal(change.group(), message))
                                 .toList()));
+    }
+
+    /** The region keeps a removal's servers stopped only while the request is repeated. */
+    private ApplyResult applyUntilServersStop(ApiClient region, List<GroupFile.Group> groups) {
+        Map<String, ApplyResult.GroupChange> changes = new LinkedHashMap<>();
+        List<GroupFile.Group> remaining = groups;
+        do {
+            var file = new GroupFile(remaining);
+            retrier.retryRequest(() -> region.applyGroups(file, false, force, removesDisks))
+                    .results()
+                    .forEach(change -> changes.merge(change.group(), change, GroupApplier::keepEffects));
+            remaining = remaining.stream()
+                    .filter(group -> changes.containsKey(group.name())
+                            && changes.get(group.name()).change() == Change.STOPPING)
+                    .toList();
+        } while (!remaining.isEmpty() && !deadline.hasExpired());
+        return new ApplyResult(region.getRegionName(), false, List.copyOf(changes.values()));
+    }
+
+    /** The later answer omits the servers that have stopped. */
+    private static ApplyResult.GroupChange keepEffects(ApplyResult.GroupChange earlier, ApplyResult.GroupChange later) {
+        return later.effects().isEmpty()
+                ? later
+                : new ApplyResult.GroupChange(
+                        later.group(),
+                        later.change(),
+                        later.reason(),
+                        later.message(),
+                        later.differences(),
+                        earlier.effects(),
+                        later.backupId());
     }
 
     /** A region's refusal of a whole file must not hide what the other region did with it. */
@@ -174,6 +227,7 @@ public final class GroupApplier {
     private static Result convertChange(String regionName, ApplyResult.GroupChange change) {
         Outcome outcome = switch (change.change()) {
             case CREATED, UPDATED, UNCHANGED -> Outcome.DONE;
+            case STOPPING -> Outcome.INTERRUPTED;
             case SKIPPED -> Outcome.CANCELLED;
             case REFUSED -> Outcome.REFUSED;
             case FAILED -> Outcome.FAILED;
@@ -185,7 +239,9 @@ public final class GroupApplier {
                 change.change(),
                 change.reason(),
                 change.message(),
-                change.differences());
+                change.differences(),
+                change.effects(),
+                change.backupId());
     }
 
     /** Explains why every region that answered skipped a group. */
@@ -195,13 +251,7 @@ public final class GroupApplier {
         }
         if (!regionFailures.isEmpty()) {
             return new Result(
-                    groupName,
-                    null,
-                    Outcome.FAILED,
-                    Change.FAILED,
-                    null,
-                    String.join("; ", regionFailures.values()),
-                    List.of());
+                    groupName, null, Outcome.FAILED, Change.FAILED, null, String.join("; ", regionFailures.values()));
         }
         return new Result(
                 groupName,
@@ -210,8 +260,7 @@ public final class GroupApplier {
                 Change.REFUSED,
                 RefusalReason.NOT_ACTIVE,
                 "no region is active for group %s; set active_region if it is new, or run: custody takeover %s --region REGION"
-                        .formatted(groupName, groupName),
-                List.of());
+                        .formatted(groupName, groupName));
     }
 
     private static Result cancelIfAccepted(Result result) {
@@ -225,7 +274,6 @@ public final class GroupApplier {
                 Outcome.CANCELLED,
                 Change.SKIPPED,
                 null,
-                "not applied, because another group in the file cannot be applied",
-                List.of());
+                "not applied, because another group in the file cannot be applied");
     }
 }

@@ -20,6 +20,7 @@ import dev.custody.config.YamlFiles;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.ServerCondition;
+import dev.custody.model.SpecEffect;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +50,14 @@ final class GroupApplyCommand extends ClusterCommand {
 
     @Option(
             names = "--force",
-            description = "Create a deleted group again although a former client could write stale data.")
+            description =
+                    "Create a deleted group or a removed disk again although a former client could write stale data.")
     private boolean force;
+
+    @Option(
+            names = "--remove-disks",
+            description = "Remove the disks and servers that the file omits. A backup keeps them for 24 hours.")
+    private boolean removesDisks;
 
     @Mixin
     private ChangeOptions changeOptions;
@@ -61,9 +68,13 @@ final class GroupApplyCommand extends ClusterCommand {
         GroupFile file = readValidFile(cluster);
         Deadline deadline = getDeadline();
 
-        List<GroupApplier.Result> results = new GroupApplier(
-                        cluster.restrictToRegion(regionName), deadline, output::printWarning, force)
-                .applyFile(file, changeOptions.dryRun);
+        var applier = new GroupApplier(
+                cluster.restrictToRegion(regionName), deadline, output::printWarning, force, removesDisks);
+        if (removesDisks && !changeOptions.dryRun && !changeOptions.confirmed) {
+            confirmRemovals(applier.applyFile(file, true));
+            deadline.restartTimeout();
+        }
+        List<GroupApplier.Result> results = applier.applyFile(file, changeOptions.dryRun);
         OutcomeReport report = new OutcomeReport(results.stream()
                 .map(result ->
                         new OutcomeReport.Entry(result.group(), result.outcome(), result.reason(), result.message()))
@@ -77,6 +88,7 @@ final class GroupApplyCommand extends ClusterCommand {
                 new Document(requestId, changeOptions.dryRun, results, serverProblems),
                 () -> formatChanges(results)
                         + formatDifferences(results)
+                        + formatEffects(results)
                         + report.formatProblems()
                         + formatSummary(results)
                         + ServerProblem.formatProblems(serverProblems));
@@ -85,6 +97,17 @@ final class GroupApplyCommand extends ClusterCommand {
             return ExitCode.INCOMPLETE;
         }
         return serverProblems.isEmpty() ? report.computeExitCode() : ExitCode.ERROR;
+    }
+
+    private void confirmRemovals(List<GroupApplier.Result> plan) {
+        long diskCount = plan.stream()
+                .flatMap(result -> result.effects().stream())
+                .filter(effect -> effect.kind() == SpecEffect.Kind.REMOVE_DISK)
+                .count();
+        if (diskCount > 0) {
+            Confirmation.askForConfirmation(
+                    formatEffects(plan) + "\nRemove " + (diskCount == 1 ? "this disk?" : diskCount + " disks?"));
+        }
     }
 
     /** Waits until each managed server of the file runs, or is known not to. */
@@ -148,6 +171,17 @@ final class GroupApplyCommand extends ClusterCommand {
         results.forEach(result -> result.differences()
                 .forEach(difference -> table.addRow(result.group(), result.region(), difference.formatText())));
         return "\n" + (changeOptions.dryRun ? table.formatRows() : table.formatFirstRows());
+    }
+
+    private static String formatEffects(List<GroupApplier.Result> results) {
+        Table table = new Table("GROUP", "REGION", "EFFECT");
+        for (GroupApplier.Result result : results) {
+            result.effects().forEach(effect -> table.addRow(result.group(), result.region(), effect.formatText()));
+            if (result.backupId() != null) {
+                table.addRow(result.group(), result.region(), "create backup " + result.backupId());
+            }
+        }
+        return results.stream().allMatch(result -> result.effects().isEmpty()) ? "" : "\n" + table.formatRows();
     }
 
     private String formatSummary(List<GroupApplier.Result> results) {

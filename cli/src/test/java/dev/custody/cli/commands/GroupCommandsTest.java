@@ -17,6 +17,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.SpecEffect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -322,6 +323,39 @@ class GroupCommandsTest {
 
         assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
         assertThat(result.stdout()).containsOnlyOnce("orders").contains("1 refused");
+    }
+
+    @Test
+    void confirmsRemovalAndRepeatsItWhileServersStop() throws IOException {
+        var removal = new SpecEffect(SpecEffect.Kind.REMOVE_DISK, "old", "x");
+        var stop = new SpecEffect(SpecEffect.Kind.STOP_SERVER, "db", "y");
+        var realCount = new AtomicInteger();
+        setChanges(cluster.south, Change.SKIPPED, Change.SKIPPED);
+        cluster.north.setHandler("/v1/groups/apply", request -> {
+            int count = request.query().contains("dry_run=true") ? 0 : realCount.incrementAndGet();
+            var change = new GroupChange(
+                    "a",
+                    count == 1 ? Change.STOPPING : Change.UPDATED,
+                    null,
+                    "",
+                    List.of(),
+                    count < 2 ? List.of(removal, stop) : List.of(removal),
+                    count == 2 ? "a.e1-00000001" : null);
+            return new ApplyResult(
+                    "north",
+                    count == 0,
+                    List.of(change, new GroupChange("b", Change.UNCHANGED, null, ""))
+                            .subList(0, count == 2 ? 1 : 2));
+        });
+        Path file = Files.writeString(directory.resolve("groups.yaml"), GROUP_FILE);
+
+        assertThat(cluster.runCommand("group apply --remove-disks -f", file).exitCode())
+                .isEqualTo(ExitCode.USAGE);
+        assertThat(realCount).hasValue(0);
+        FakeCluster.Result result = cluster.runCommand("group apply --remove-disks --yes -f", file);
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.DONE);
+        assertThat(result.stdout()).contains("remove disk old", "stop server db", "create backup a.e1-00000001");
     }
 
     private FakeCluster.Result applyFile(String content) throws IOException {

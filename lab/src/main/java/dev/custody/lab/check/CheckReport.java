@@ -71,6 +71,9 @@ record CheckReport(Map<String, Long> counts, List<Violation> violations, List<Pr
         counts.put(
                 "handovers",
                 HistoryChecker.selectEvents(events, Event.Handover.class).count());
+        counts.put(
+                "removed_disk_reads",
+                HistoryChecker.selectEvents(events, Event.RemovedDiskRead.class).count());
         counts.put("abandoned_held_writes", countAbandonedWrites(events, true));
         counts.put("abandoned_delayed_writes", countAbandonedWrites(events, false));
         counts.put(

@@ -71,6 +71,9 @@ class CheckIT {
         assertThat(HistoryChecker.selectEvents(events, Event.StaleClientProbe.class)
                         .findAny())
                 .isPresent();
+        assertThat(HistoryChecker.selectEvents(events, Event.RemovedDiskRead.class)
+                        .map(Event.RemovedDiskRead::cause))
+                .contains(Event.RemovedDiskRead.Cause.BACKUP);
         assertThat(HistoryChecker.selectEvents(events, Event.Resize.class).findAny())
                 .isPresent();
     }

@@ -2,6 +2,7 @@ package dev.custody.api.model;
 
 import dev.custody.model.RefusalReason;
 import dev.custody.model.SpecDifference;
+import dev.custody.model.SpecEffect;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public record ApplyResult(String region, boolean dryRun, List<GroupChange> resul
         CREATED,
         UPDATED,
         UNCHANGED,
+        /** The managed servers that lose a disk are stopping. They start again unless the request is repeated at once. */
+        STOPPING,
         /** The group is the peer region's to change, or another group of the file was refused or failed its check. */
         SKIPPED,
         REFUSED,
@@ -23,16 +26,18 @@ public record ApplyResult(String region, boolean dryRun, List<GroupChange> resul
         FAILED
     }
 
-    /** A skipped group has the {@code reason} {@code NOT_ACTIVE} if this region holds its disks, as the standby. */
+    /** A skipped group has the {@code reason} {@code NOT_ACTIVE} if this region holds its disks, as the standby. {@code backupId} keeps the removed disks. */
     public record GroupChange(
             String group,
             Change change,
             @Nullable RefusalReason reason,
             String message,
-            List<SpecDifference> differences) {
+            List<SpecDifference> differences,
+            List<SpecEffect> effects,
+            @Nullable String backupId) {
         /** For every change but an update. */
         public GroupChange(String group, Change change, @Nullable RefusalReason reason, String message) {
-            this(group, change, reason, message, List.of());
+            this(group, change, reason, message, List.of(), List.of(), null);
         }
     }
 }

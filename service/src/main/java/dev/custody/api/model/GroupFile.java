@@ -82,14 +82,15 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable Map<String, String> hosts,
             @Nullable List<Disk> disks) {}
 
-    /** {@code size} is a size such as {@code 64GiB}. {@code sizeBytes} can take its place. */
+    /** {@code size} is a size such as {@code 64GiB}. {@code sizeBytes} can take its place. {@code from} is a backup's export name, and matters only when the disk is created. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Disk(
             @Nullable String name,
             @Nullable String size,
-            @Nullable Long sizeBytes) {
+            @Nullable Long sizeBytes,
+            @Nullable String from) {
         public Disk(@Nullable String name, @Nullable String size) {
-            this(name, size, null);
+            this(name, size, null, null);
         }
     }
 }

@@ -1,9 +1,11 @@
 package dev.custody.api.model;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.model.Blocks;
 import dev.custody.model.DependencyGraph;
+import dev.custody.model.DiskSource;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
@@ -53,8 +55,8 @@ public final class GroupFileValidator {
     private static final Duration MIN_RPO = Duration.ofSeconds(1);
     private static final Duration MAX_DURATION = Duration.ofHours(24);
 
-    /** {@code activeRegion} is null if the file omits it, which only an existing group may do. */
-    public record ValidGroup(GroupSpec spec, @Nullable String activeRegion) {}
+    /** {@code activeRegion} is null if the file omits it, which only an existing group may do. {@code sources} is by disk name. */
+    public record ValidGroup(GroupSpec spec, @Nullable String activeRegion, Map<String, DiskSource> sources) {}
 
     private final Set<String> regionNames;
 
@@ -103,7 +105,15 @@ public final class GroupFileValidator {
                 addLocation(
                         "start_after", () -> convertDependencies(requireNonNullElse(group.startAfter(), List.of()))));
         checkGroupTotals(spec);
-        return new ValidGroup(spec, activeRegion);
+        Map<String, DiskSource> sources = new TreeMap<>();
+        for (GroupFile.Server server : requireNonNull(group.servers())) {
+            for (GroupFile.Disk disk : requireNonNullElse(server.disks(), List.<GroupFile.Disk>of())) {
+                if (disk.from() != null) {
+                    sources.put(requireNonNull(disk.name()), requireNonNull(DiskSource.parseExportName(disk.from())));
+                }
+            }
+        }
+        return new ValidGroup(spec, activeRegion, sources);
     }
 
     private static List<String> convertDependencies(List<String> names) {
@@ -205,6 +215,10 @@ public final class GroupFileValidator {
 
     private static DiskSpec convertDisk(String name, GroupFile.Disk disk) {
         String size = chooseQuantity("size", disk.size(), disk.sizeBytes(), "B");
+        checkArgument(
+                disk.from() == null || DiskSource.parseExportName(disk.from()) != null,
+                "from: \"%s\" is invalid, expected backup:ID/DISK or fork:ID/DISK",
+                String.valueOf(disk.from()));
         return new DiskSpec(name, addLocation("size", () -> parseDiskBytes(size)));
     }
 

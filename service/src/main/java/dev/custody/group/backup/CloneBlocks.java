@@ -62,7 +62,7 @@ public final class CloneBlocks {
     /** Returns the first committed gap in the given blocks of a disk, or null. */
     @Nullable
     Extent findGap(int diskNumber, long startAddress, long endAddress) {
-        CloneOrigin origin = context.getCommitted().getOrigin();
+        CloneOrigin origin = context.getCommitted().findOrigin(diskNumber);
         if (origin == null) {
             return null;
         }
@@ -188,8 +188,7 @@ public final class CloneBlocks {
 
     /** Returns whether {@code origin} will still be the group's origin when the next entry is applied. */
     boolean isCurrent(CloneOrigin origin) {
-        CloneOrigin proposed = context.getProposed().getOrigin();
-        return proposed != null && proposed.requestId().equals(origin.requestId());
+        return context.getProposed().hasOrigin(origin.requestId());
     }
 
     private void retryLater(Runnable task) {
@@ -225,6 +224,10 @@ public final class CloneBlocks {
         private final CloneOrigin origin;
         private final int diskNumber;
         private final BlockBatch blocks;
+
+        /** Those of {@link #blocks}, at the addresses of the clone's disk. */
+        private final List<Extent> dataExtents;
+
         private final long minEndAddress;
         private final long endAddress;
         private final Consumer<CopiedRange> onCopied;
@@ -241,6 +244,12 @@ public final class CloneBlocks {
             this.origin = origin;
             this.diskNumber = diskNumber;
             this.blocks = blocks;
+            long shift = Blocks.toAddress(diskNumber, 0)
+                    - Blocks.toAddress(origin.attachDisk(diskNumber).diskNumber(), 0);
+            this.dataExtents = blocks.listExtents().stream()
+                    .map(extent ->
+                            new Extent(extent.startAddress() + shift, extent.endAddress() + shift, extent.zero()))
+                    .toList();
             this.address = startAddress;
             this.minEndAddress = minEndAddress;
             this.endAddress = endAddress;
@@ -264,7 +273,7 @@ public final class CloneBlocks {
                 }
                 address = unclaimedEnd;
             }
-            var copied = new CopiedRange(endAddress, blocks.listExtents());
+            var copied = new CopiedRange(endAddress, dataExtents);
             context.getLog().runAfterCommit(() -> onCopied.accept(copied));
         }
 
@@ -289,7 +298,7 @@ public final class CloneBlocks {
             int skippedBlockCount = 0;
             int blockCount = 0;
             long position = range.startAddress();
-            for (Extent extent : blocks.listExtents()) {
+            for (Extent extent : dataExtents) {
                 long start = Math.clamp(range.startAddress(), extent.startAddress(), extent.endAddress());
                 long end = Math.clamp(range.endAddress(), extent.startAddress(), extent.endAddress());
                 skippedBlockCount += (int) (start - extent.startAddress());

@@ -46,7 +46,7 @@ public final class CloneCompletion {
 
     private void copyNextBlocks(CloneOrigin origin) {
         long address = origin.copiedAddress();
-        for (int diskNumber = 0; diskNumber < origin.layout().diskNames().size(); diskNumber++) {
+        for (int diskNumber : origin.listDiskNumbers()) {
             long diskEndAddress = Blocks.toEndAddress(
                     diskNumber, origin.attachDisk(diskNumber).sizeBytes());
             if (address < diskEndAddress) {

@@ -68,7 +68,7 @@ public final class CloneRequests implements GapGuard {
             handler.handleRequest(request, respond, retryLater);
             return;
         }
-        CloneOrigin origin = getOrigin();
+        CloneOrigin origin = getOrigin(request.attachment());
         Attachment originDisk = origin.attachDisk(diskNumber);
         if (request.offset() >= originDisk.sizeBytes()) {
             // The disk has grown, and the gap is the block in which the origin ends.
@@ -84,7 +84,7 @@ public final class CloneRequests implements GapGuard {
 
     /** The origin never changes, so it is read first, and the gaps are those at the moment of the local read. */
     private void readAcrossGaps(GroupRequest.Read request, Consumer<GroupReply> respond, Runnable retryLater) {
-        CloneOrigin origin = getOrigin();
+        CloneOrigin origin = getOrigin(request.attachment());
         Attachment originDisk = origin.attachDisk(request.attachment().diskNumber());
         int length = (int) Math.clamp(originDisk.sizeBytes() - request.offset(), 0, request.length());
         Consumer<byte[]> readLocally = original -> runUnderLease(() -> {
@@ -184,7 +184,7 @@ public final class CloneRequests implements GapGuard {
             handler.handleRequest(request, respond, retryLater);
             return;
         }
-        Attachment originDisk = getOrigin().attachDisk(diskNumber);
+        Attachment originDisk = getOrigin(request.attachment()).attachDisk(diskNumber);
         long gapOffset = Blocks.toOffset(diskNumber, gap.startAddress());
         if (request.offset() < gapOffset) {
             handler.handleRequest(
@@ -205,7 +205,7 @@ public final class CloneRequests implements GapGuard {
         } else {
             long endOffset = Math.min(Blocks.toOffset(diskNumber, gap.endAddress()), originDisk.sizeBytes());
             askOrigin(
-                    getOrigin(),
+                    getOrigin(request.attachment()),
                     new GroupRequest.ListAllocation(
                             originDisk, request.offset(), Math.min(request.length(), endOffset - request.offset())),
                     respond,
@@ -215,7 +215,7 @@ public final class CloneRequests implements GapGuard {
 
     @Override
     public @Nullable WaitReason prepareWrite(GroupRequest.Write request) {
-        if (context.getCommitted().getOrigin() == null || request.length() == 0) {
+        if (!hasOrigin(request.attachment()) || request.length() == 0) {
             return null;
         }
         if (!isPreparingWrite) {
@@ -230,7 +230,7 @@ public final class CloneRequests implements GapGuard {
 
     @Override
     public void claimUntilCommit(GroupRequest.Write request) {
-        if (context.getCommitted().getOrigin() != null && request.length() > 0) {
+        if (hasOrigin(request.attachment()) && request.length() > 0) {
             blocks.claimUntilCommit(toRange(request));
         }
     }
@@ -243,7 +243,7 @@ public final class CloneRequests implements GapGuard {
             return;
         }
         blocks.copyBlocks(
-                getOrigin(),
+                getOrigin(request.attachment()),
                 request.attachment().diskNumber(),
                 gap.startAddress(),
                 gap.endAddress(),
@@ -307,8 +307,13 @@ public final class CloneRequests implements GapGuard {
         context.getLog().runUnderLease(() -> blocks.runUntilReadable(task));
     }
 
-    private CloneOrigin getOrigin() {
-        return requireNonNull(context.getCommitted().getOrigin(), "a gap exists only in a clone");
+    private boolean hasOrigin(Attachment attachment) {
+        return context.getCommitted().findOrigin(attachment.diskNumber()) != null;
+    }
+
+    private CloneOrigin getOrigin(Attachment attachment) {
+        return requireNonNull(
+                context.getCommitted().findOrigin(attachment.diskNumber()), "a gap exists only in a clone");
     }
 
     private static Extent toRange(GroupRequest.Write request) {

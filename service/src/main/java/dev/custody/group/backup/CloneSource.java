@@ -61,7 +61,8 @@ public final class CloneSource {
                 requireNonNull(target.newGroup()),
                 target.startServers(),
                 false,
-                force);
+                force,
+                false);
         beginClone(run, clone, backup.layout(), null);
     }
 
@@ -82,7 +83,8 @@ public final class CloneSource {
                             Names.formatDrillName(context.getGroupName()),
                             target.startServers(),
                             false,
-                            force),
+                            force,
+                            false),
                     requireNonNull(layout),
                     RecoveryTimeline.createForDrillOrigin(
                             run.attempt().requestId(),

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,11 @@ final class LayerComparison {
     }
 
     List<DiskDiff> listResults() {
-        return List.copyOf(results);
+        // A removed disk keeps its number, and has no blocks.
+        return IntStream.range(0, results.size())
+                .filter(number -> diskEndAddresses[number] > Blocks.toAddress(number, 0))
+                .mapToObj(results::get)
+                .toList();
     }
 
     boolean isFinished() {

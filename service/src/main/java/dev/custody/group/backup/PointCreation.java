@@ -48,7 +48,23 @@ public final class PointCreation {
                         entry.timeMillis(),
                         target.expireAfterSeconds() == null ? null : target.expireAfterSeconds() * 1_000,
                         target.localOnly(),
-                        target.localOnly() ? null : generateSnapshotId()));
+                        target.localOnly() ? null : generateSnapshotId(),
+                        null));
+    }
+
+    /** Keeps the present state, from which the next entry removes disks. Returns the backup's ID. */
+    public String createRemovalPoint(String requestId, String operator) {
+        String backupId = context.generateBackupId();
+        context.propose(new GroupCommand.CreateRecoveryPoint(
+                null,
+                backupId,
+                context.getRegions().localRegion(),
+                context.getLoop().getWallClockMillis(),
+                Backup.DELETED_GROUP_RETENTION.toMillis(),
+                false,
+                generateSnapshotId(),
+                new GroupCommand.CreateRecoveryPoint.Requester(requestId, operator)));
+        return backupId;
     }
 
     boolean isRefusedByLimit() {
@@ -76,7 +92,8 @@ public final class PointCreation {
                     timeMillis,
                     null,
                     false,
-                    generateSnapshotId()));
+                    generateSnapshotId(),
+                    null));
         }
     }
 

@@ -1,13 +1,16 @@
 package dev.custody.group.command;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
+import dev.custody.group.backup.DiskOrigins;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -18,31 +21,54 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.Layout;
 import dev.custody.model.CommandResult;
-import dev.custody.model.DiskSpec;
+import dev.custody.model.DiskSource;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
+import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.SpecEffect;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates a group, or changes the spec of an active one. No change may remove or shrink a disk. */
+/** Creates a group, or changes the spec of an active one. No change may shrink a disk. */
 public final class SpecChanges {
     private final PrimaryContext context;
     private final GroupMirror mirror;
+    private final DiskRemoval removal;
+    private final DiskOrigins origins;
+    private final ServerControl servers;
 
-    public SpecChanges(PrimaryContext context, GroupMirror mirror) {
+    public SpecChanges(
+            PrimaryContext context,
+            GroupMirror mirror,
+            DiskRemoval removal,
+            DiskOrigins origins,
+            ServerControl servers) {
         this.context = context;
         this.mirror = mirror;
+        this.removal = removal;
+        this.origins = origins;
+        this.servers = servers;
     }
 
     public void applySpec(GroupRequest.ApplySpec request, Consumer<GroupReply> respond) {
-        runWithCurrentPeerRecord(() -> {
-            GroupReply reply = new GroupReply.Command(decideSpec(request));
-            context.publish(() -> respond.accept(reply));
-        });
+        runWithCurrentPeerRecord(() -> prepareSpec(
+                request,
+                reply -> context.publish(() -> {
+                    if (request.removesDisks()
+                            && !request.dryRun()
+                            && reply.result().outcome() != Outcome.RUNNING) {
+                        removal.resumeServers();
+                    }
+                    respond.accept(reply);
+                })));
     }
 
     public void createClone(GroupRequest.CreateClone request, Consumer<GroupReply> respond) {
@@ -84,7 +110,8 @@ public final class SpecChanges {
                     request.layout(),
                     state.getChain().getNewest().layerId(),
                     0,
-                    request.dataBytes());
+                    request.dataBytes(),
+                    null);
             if (entry.hasActed()) {
                 UnmanagedClientCheck.clearUnguardedWriters(context);
             }
@@ -118,58 +145,179 @@ public final class SpecChanges {
                         "created", custody.computeNextEpoch(context.getRegions().issuesOddEpochs()));
     }
 
-    private CommandResult decideSpec(GroupRequest.ApplySpec request) {
-        GroupSpec spec = request.spec();
-        boolean dryRun = request.dryRun();
-        RegionCustody custody = context.getProposed().getCustody();
-        long epoch = custody.current().epoch();
-        long timeMillis = context.getLoop().getWallClockMillis();
-        Refusal changeRefusal = checkUnchangedSinceRead(request);
-        if (changeRefusal != null) {
-            return CommandResults.createRefused(changeRefusal, epoch, null);
+    /** Asks the sources of new disks, and then the peer if disks are removed. Every check is repeated after those waits. */
+    private void prepareSpec(GroupRequest.ApplySpec request, Consumer<GroupReply.Command> respond) {
+        long readLogIndex =
+                requireNonNullElse(request.readLogIndex(), context.getProposed().getLogIndex());
+        if (answerIfRefusedOrUnchanged(request, readLogIndex, respond)) {
+            return;
         }
-        Refusal creationRefusal = new ChangeRules(context).checkCreation();
-        if (creationRefusal != null
-                && (context.getProposed().isDeleted() || new ChangeRules(context).isNameKnownOnlyInPeer())) {
-            return CommandResults.createRefused(creationRefusal, epoch, null);
-        }
-        if (creationRefusal == null) {
-            Refusal limit = new StateLimits(context).checkAppliedSpec(spec);
-            limit = limit != null ? limit : UnmanagedClientCheck.checkCreation(context, request.force());
-            if (limit != null) {
-                return CommandResults.createRefused(limit, epoch, null);
+        boolean removesDisks = !removal.listRemovedNumbers(request.spec()).isEmpty();
+        boolean awaitsStop =
+                removesDisks && !removal.listServersToStop(request.spec()).isEmpty();
+        origins.retainSources(listNewSources(request), request.dryRun() || awaitsStop, (retentions, release) -> {
+            Consumer<@Nullable Refusal> decide = peerRefusal -> {
+                if (!answerIfRefusedOrUnchanged(request, readLogIndex, respond)) {
+                    CommandResult failure = peerRefusal != null
+                            ? refuse(peerRefusal)
+                            : retentions.stream()
+                                    .flatMap(retention -> Stream.ofNullable(retention.findFailure(request.spec())))
+                                    .findFirst()
+                                    .orElse(null);
+                    respond.accept(
+                            failure != null
+                                    ? new GroupReply.Command(failure)
+                                    : decideSpec(request, retentions, awaitsStop));
+                }
+                release.run();
+            };
+            if (removesDisks) {
+                mirror.awaitFreshReport(
+                        null, report -> decide.accept(new ChangeRules(context).checkDeletionAgainstPeer(report)));
+            } else {
+                decide.accept(null);
             }
-            long firstEpoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
-            if (!dryRun) {
-                UnmanagedClientCheck.clearUnguardedWriters(context);
-                context.propose(new GroupCommand.Create(
-                        spec,
-                        firstEpoch,
-                        context.generateId(),
-                        timeMillis,
-                        true,
-                        AuditedChange.describeApply(request, null, timeMillis)));
-            }
-            return CommandResults.createDone("created", firstEpoch);
-        }
+        });
+    }
+
+    private boolean answerIfRefusedOrUnchanged(
+            GroupRequest.ApplySpec request, long readLogIndex, Consumer<GroupReply.Command> respond) {
         // An apply does not check an unchanged group beforehand, so a stand-down in progress must not refuse it.
-        if (custody.current().isActive() && getActiveSpec().equals(spec)) {
-            if (!dryRun && request.readLogIndex() != null) {
+        if (context.getProposed().getCustody().current().isActive()
+                && getActiveSpec().equals(request.spec())) {
+            if (!request.dryRun() && request.readLogIndex() != null) {
                 context.propose(new GroupCommand.ConfirmSpec());
             }
-            return CommandResults.createDone("unchanged", epoch);
+            respond.accept(new GroupReply.Command(CommandResults.createDone("unchanged", getEpoch())));
+            return true;
         }
-        Refusal refusal = context.getRules().checkActive(custody);
-        refusal = refusal != null ? refusal : checkDisksKept(getActiveSpec(), spec);
-        refusal = refusal != null ? refusal : new StateLimits(context).checkAppliedSpec(spec);
+        Refusal refusal = checkUnchangedSinceRead(request.spec(), readLogIndex);
+        refusal = refusal != null ? refusal : checkSpec(request);
         if (refusal != null) {
-            return CommandResults.createRefused(refusal, epoch, null);
+            respond.accept(new GroupReply.Command(refuse(refusal)));
         }
-        if (!dryRun) {
-            context.propose(new GroupCommand.ChangeSpec(
-                    spec, timeMillis, AuditedChange.describeApply(request, getActiveSpec(), timeMillis)));
+        return refusal != null;
+    }
+
+    private @Nullable Refusal checkSpec(GroupRequest.ApplySpec request) {
+        var rules = new ChangeRules(context);
+        var limits = new StateLimits(context);
+        Refusal refusal = rules.checkCreation();
+        if (refusal == null) {
+            refusal = limits.checkAppliedSpec(request.spec());
+            return refusal != null ? refusal : UnmanagedClientCheck.checkCreation(context, request.force());
         }
-        return CommandResults.createDone("changed", epoch);
+        if (context.getProposed().isDeleted() || rules.isNameKnownOnlyInPeer()) {
+            return refusal;
+        }
+        refusal = context.getRules().checkActive(context.getProposed().getCustody());
+        refusal = refusal != null ? refusal : removal.checkChange(request);
+        refusal = refusal != null ? refusal : limits.checkAppliedSpec(request.spec());
+        if (refusal != null || listNewSources(request).isEmpty()) {
+            return refusal;
+        }
+        return request.spec().rpoPolicy() != GroupSpec.RpoPolicy.STRICT
+                ? rules.checkOwnership(getEpoch())
+                : context.getRules()
+                        .refuse(
+                                RefusalReason.INVALID_SPEC_CHANGE,
+                                "{group} is not mirrored while a disk is copied, so rpo_policy strict would hold its writes. Next: add the disk under rpo_policy enforce");
+    }
+
+    private Map<String, DiskSource> listNewSources(GroupRequest.ApplySpec request) {
+        Map<String, DiskSource> sources = new TreeMap<>(request.sources());
+        Layout layout = context.getProposed().getChain().getLayout();
+        if (layout != null) {
+            layout.spec().listDisks().forEach(disk -> sources.remove(disk.name()));
+        }
+        return sources;
+    }
+
+    private GroupReply.Command decideSpec(
+            GroupRequest.ApplySpec request, List<DiskOrigins.Retention> retentions, boolean awaitsStop) {
+        boolean isNew = new ChangeRules(context).checkCreation() == null;
+        List<SpecEffect> effects =
+                new ArrayList<>(isNew ? List.of() : new SpecEffects(context, servers).listEffects(request.spec()));
+        retentions.forEach(retention -> effects.add(retention.toEffect()));
+        CommandResult result;
+        if (isNew) {
+            result = createGroup(request, retentions);
+        } else if (request.dryRun()) {
+            result = CommandResults.createDone("changed", getEpoch());
+        } else if (awaitsStop || !removal.listServersToStop(request.spec()).isEmpty()) {
+            removal.stopServers(request.spec());
+            result = CommandResults.createRunning(
+                    "the servers that lose a disk are stopping, and nothing is removed yet. Next: repeat the command, or they start again",
+                    getEpoch());
+        } else {
+            result = changeSpec(request, retentions);
+        }
+        return new GroupReply.Command(result, null, false, effects);
+    }
+
+    private CommandResult createGroup(GroupRequest.ApplySpec request, List<DiskOrigins.Retention> retentions) {
+        long firstEpoch = context.getProposed()
+                .getCustody()
+                .computeNextEpoch(context.getRegions().issuesOddEpochs());
+        if (!request.dryRun()) {
+            long timeMillis = context.getLoop().getWallClockMillis();
+            UnmanagedClientCheck.clearUnguardedWriters(context);
+            context.propose(new GroupCommand.Create(
+                    request.spec(),
+                    firstEpoch,
+                    context.generateId(),
+                    timeMillis,
+                    true,
+                    AuditedChange.describeApply(request, null, timeMillis, describeSources(retentions)),
+                    createOrigins(Layout.create(request.spec()), retentions)));
+        }
+        return CommandResults.createDone("created", firstEpoch);
+    }
+
+    private CommandResult changeSpec(GroupRequest.ApplySpec request, List<DiskOrigins.Retention> retentions) {
+        long timeMillis = context.getLoop().getWallClockMillis();
+        Layout layout = requireNonNull(context.getProposed().getChain().getLayout());
+        List<Integer> removedNumbers = removal.listRemovedNumbers(request.spec());
+        String backupId = removedNumbers.isEmpty() ? null : removal.createBackup(request);
+        if (!retentions.isEmpty()) {
+            // A gap is a block that is unchanged since the newest snapshot, which must therefore follow any erasure of
+            // the disk.
+            context.propose(new GroupCommand.TakeSnapshot(context.generateId(), timeMillis));
+        }
+        String notes = (backupId == null ? "" : "backup %s keeps the removed disks; ".formatted(backupId))
+                + describeSources(retentions);
+        context.propose(
+                new GroupCommand.ChangeSpec(
+                        request.spec(),
+                        timeMillis,
+                        AuditedChange.describeApply(request, layout.spec(), timeMillis, notes),
+                        createOrigins(layout.withSpec(request.spec()), retentions)),
+                backupId == null ? null : removal.createErasure(removedNumbers));
+        return new CommandResult(Outcome.DONE, null, "changed", getEpoch(), null, backupId);
+    }
+
+    private @Nullable List<CloneOrigin> createOrigins(Layout layout, List<DiskOrigins.Retention> retentions) {
+        long baseLayerId = context.getProposed().getChain().getNewest().layerId();
+        return retentions.isEmpty()
+                ? null
+                : retentions.stream()
+                        .map(retention -> retention.toOrigin(layout, baseLayerId))
+                        .toList();
+    }
+
+    private static String describeSources(List<DiskOrigins.Retention> retentions) {
+        return retentions.stream()
+                .map(retention -> "disk %s is from %s; "
+                        .formatted(retention.diskName(), retention.source().formatExportName()))
+                .collect(Collectors.joining());
+    }
+
+    private CommandResult refuse(Refusal refusal) {
+        return CommandResults.createRefused(refusal, getEpoch(), null);
+    }
+
+    private long getEpoch() {
+        return context.getProposed().getCustody().current().epoch();
     }
 
     private GroupSpec getActiveSpec() {
@@ -178,31 +326,16 @@ public final class SpecChanges {
     }
 
     /** A resent request finds its own change, and is answered as unchanged. */
-    private @Nullable Refusal checkUnchangedSinceRead(GroupRequest.ApplySpec request) {
+    private @Nullable Refusal checkUnchangedSinceRead(GroupSpec spec, long readLogIndex) {
         GroupState state = context.getProposed();
         Layout layout = state.getChain().getLayout();
-        if (request.readLogIndex() == null
-                || !state.hasSpecOrCustodyChangedAfter(request.readLogIndex())
-                || (layout != null && layout.spec().equals(request.spec()))) {
+        if (!state.hasSpecOrCustodyChangedAfter(readLogIndex)
+                || (layout != null && layout.spec().equals(spec))) {
             return null;
         }
         return context.getRules()
                 .refuse(
                         RefusalReason.EPOCH_CHANGED,
                         "the spec or the custody of {group} changed while the file was being applied. Next: custody group show {group}, then apply the file again");
-    }
-
-    private static @Nullable Refusal checkDisksKept(GroupSpec currentSpec, GroupSpec newSpec) {
-        Map<String, Long> newSizes =
-                newSpec.listDisks().stream().collect(Collectors.toMap(DiskSpec::name, DiskSpec::sizeBytes));
-        for (DiskSpec disk : currentSpec.listDisks()) {
-            if (newSizes.getOrDefault(disk.name(), 0L) < disk.sizeBytes()) {
-                return new Refusal(
-                        RefusalReason.INVALID_SPEC_CHANGE,
-                        "disk %s of group %s cannot be removed or shrunk. Next: list it with a size of at least %d bytes"
-                                .formatted(disk.name(), currentSpec.name(), disk.sizeBytes()));
-            }
-        }
-        return null;
     }
 }

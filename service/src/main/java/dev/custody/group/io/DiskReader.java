@@ -47,7 +47,8 @@ public final class DiskReader {
             if (state.findBackupOrFork(attachment.backupId()) == null) {
                 return DiskError.UNKNOWN_BACKUP;
             }
-        } else if (!state.getCustody().isActiveSince(attachment.activeSinceEpoch())) {
+        } else if (!state.getCustody().isActiveSince(attachment.activeSinceEpoch())
+                || state.getRemovedDisks().isFenced(attachment)) {
             return DiskError.NOT_ACTIVE;
         }
         return offset < 0 || length < 0 || length > attachment.sizeBytes() - offset ? DiskError.OUT_OF_RANGE : null;

@@ -238,6 +238,10 @@ public final class DiskWriter {
             return DiskError.READ_ONLY;
         }
         GroupState state = context.getProposed();
+        // This error, unlike NOT_ACTIVE, spares the gateway's connections to a later disk of the same name.
+        if (state.getRemovedDisks().isFenced(attachment)) {
+            return DiskError.NOT_OWNER;
+        }
         DiskError error = DiskReader.checkAccess(state, attachment, offset, length);
         if (error != null) {
             return error;

@@ -95,7 +95,7 @@ public record WriterRegistration(PrimaryContext context, DiskReader reader) {
 
     private void claimDisk(Attachment attachment, long instanceNumber) {
         GroupState state = context.getProposed();
-        if (state.getCustody().isActiveSince(attachment.activeSinceEpoch())
+        if (DiskReader.checkAccess(state, attachment, 0, 0) == null
                 && state.getOwners().canClaimDisk(attachment.diskNumber(), instanceNumber)) {
             context.propose(new GroupCommand.ClaimDisk(attachment.diskNumber(), instanceNumber));
         }

@@ -315,7 +315,7 @@ public record ChangeRules(PrimaryContext context) {
                 : new Refusal(refusal.reason(), refusal.message() + ", or delete it with --purge");
     }
 
-    private @Nullable Refusal checkNotFlagged() {
+    public @Nullable Refusal checkNotFlagged() {
         return context.getProposed().getCustody().splitBrainRisk()
                 ? refuse(
                         RefusalReason.SPLIT_BRAIN_RISK,

@@ -27,6 +27,9 @@ public final class ServerControl {
     /** How long a new primary waits to hear of newer custody before it starts servers without an answer. */
     private static final long PEER_WAIT_MILLIS = 5_000;
 
+    /** Outlasts the interval at which a removal of disks is repeated. */
+    private static final long SUSPENSION_MILLIS = 15_000;
+
     private record Order(Goal goal, long epoch, List<ServerSpec> servers, String homeNode) {}
 
     /** {@code run} is null for a stop that cannot be aborted. */
@@ -40,6 +43,11 @@ public final class ServerControl {
     private final List<StopRequest> stopRequests = new ArrayList<>();
     private @Nullable Order order;
     private long sequence;
+
+    /** The servers that are omitted from the plan, and so stopped, until {@link #suspensionEndMillis}. */
+    private Set<String> suspendedNames = Set.of();
+
+    private long suspensionEndMillis;
 
     /** The spec from which {@link #managedServers} was filtered; every tick needs the list. */
     private @Nullable GroupSpec listedSpec;
@@ -88,8 +96,18 @@ public final class ServerControl {
         }
     }
 
+    /** Stops these servers alone, in place of those of an earlier call. They start again soon unless the call is repeated. */
+    public void suspendServers(List<String> serverNames) {
+        suspendedNames = Set.copyOf(serverNames);
+        suspensionEndMillis = context.getLoop().getMonotonicMillis() + SUSPENSION_MILLIS;
+        listedSpec = null;
+    }
+
     /** A group without managed servers gets a plan too, which stops any server that a host announces. */
     public void advance(long nowMillis, boolean peerReachable) {
+        if (!suspendedNames.isEmpty() && nowMillis >= suspensionEndMillis) {
+            suspendServers(List.of());
+        }
         List<ServerSpec> servers = listManagedServers();
         stopRequests.removeIf(request -> request.run() != null && request.run().answerIfClosed());
         if (order != null
@@ -299,7 +317,7 @@ public final class ServerControl {
             listedHandoverIndex = handoverIndex;
             listedSpec = layout.spec();
             managedServers = applyHosts(listedSpec.servers().stream()
-                    .filter(server -> server.driver() != null)
+                    .filter(server -> server.driver() != null && !suspendedNames.contains(server.name()))
                     .toList());
         }
         return managedServers;

@@ -32,6 +32,7 @@ public record StateLimits(PrimaryContext context) {
     private static final int GUARANTEED_COUNT = 8;
 
     private static final int MAX_CLONE_COUNT = 16;
+    private static final int MAX_RETAINED_DISK_COUNT = 4096;
     private static final int MAX_COPY_COUNT = 128;
     private static final int MAX_PIN_COUNT = 64;
     private static final int MAX_SNAPSHOT_COUNT = 64;
@@ -123,8 +124,7 @@ public record StateLimits(PrimaryContext context) {
     }
 
     /** A release takes a snapshot, which is retained until the peer acknowledges a later one. */
-    @Nullable
-    Refusal checkNewSnapshot() {
+    public @Nullable Refusal checkNewSnapshot() {
         return checkCount(
                 context.getProposed().getChain().listSnapshotIds().size(),
                 MAX_SNAPSHOT_COUNT,
@@ -156,12 +156,26 @@ public record StateLimits(PrimaryContext context) {
                 refusal != null
                         ? refusal
                         : checkCount(
-                                state.getBackups().listClones().size(),
+                                countClones(false),
                                 MAX_CLONE_COUNT,
                                 "restores or drills that read from it",
                                 "repeat this command once one has ended");
             default -> refusal;
         };
+    }
+
+    public @Nullable Refusal checkRetainedDisk() {
+        return checkCount(
+                countClones(true),
+                MAX_RETAINED_DISK_COUNT,
+                "disks that are being copied from its backups",
+                "repeat this command once a copy has ended");
+    }
+
+    private int countClones(boolean isSingleDisk) {
+        return (int) context.getProposed().getBackups().listClones().stream()
+                .filter(clone -> clone.isSingleDisk() == isSingleDisk)
+                .count();
     }
 
     @Nullable

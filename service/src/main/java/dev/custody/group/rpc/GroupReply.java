@@ -18,6 +18,7 @@ import dev.custody.model.RequestRates;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerStatus;
+import dev.custody.model.SpecEffect;
 import dev.custody.model.Stall;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
@@ -286,7 +287,13 @@ public sealed interface GroupReply {
     record Command(
             @Wire(1) CommandResult result,
             @Wire(2) @Nullable SpaceDemand demand,
-            @Wire(500) boolean awaitsServers) implements GroupReply {
+            @Wire(500) boolean awaitsServers,
+            @Wire(20) List<SpecEffect> effects)
+            implements GroupReply {
+        public Command(CommandResult result, @Nullable SpaceDemand demand, boolean awaitsServers) {
+            this(result, demand, awaitsServers, List.of());
+        }
+
         public Command(CommandResult result, @Nullable SpaceDemand demand) {
             this(result, demand, false);
         }
@@ -295,6 +302,14 @@ public sealed interface GroupReply {
             this(result, null);
         }
     }
+
+    /** The numbers are 0 unless {@code result} is done. {@code dataBytes} is an upper bound. */
+    @Wire(350)
+    record RetainedDisk(
+            @Wire(1) CommandResult result,
+            @Wire(2) int diskNumber,
+            @Wire(3) long sizeBytes,
+            @Wire(4) long dataBytes) implements GroupReply {}
 
     /**
      * The space that a backup's copy would take on each of the peer's {@code nodeNames}.

@@ -2,6 +2,7 @@ package dev.custody.group.rpc;
 
 import dev.custody.mirror.Layout;
 import dev.custody.model.CommandResult;
+import dev.custody.model.DiskSource;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -9,6 +10,7 @@ import dev.custody.model.PlannedCustody;
 import dev.custody.model.ServerAction;
 import dev.custody.model.Wire;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +93,9 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Makes a new group active in this region, or changes the spec of an active one.
      *
      * @param readLogIndex a change is refused if the spec or the custody has changed after this entry, unless it is null
-     * @param force lets a deleted name be created again although its former clients could reconnect
+     * @param force lets a deleted group or a removed disk be created again although its former clients could reconnect
+     * @param removesDisks lets {@code spec} lack disks. The outcome is {@code RUNNING} while their servers stop, and the request must then be repeated
+     * @param sources by disk name; ignored for the disks that exist
      */
     @Wire(7)
     record ApplySpec(
@@ -100,14 +104,16 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) @Nullable Long readLogIndex,
             @Wire(10) boolean force,
             @Wire(4) String requestId,
-            @Wire(5) String operator)
+            @Wire(5) String operator,
+            @Wire(20) boolean removesDisks,
+            @Wire(21) Map<String, DiskSource> sources)
             implements GroupRequest<GroupReply.Command> {
         public ApplySpec(GroupSpec spec, boolean dryRun) {
             this(spec, dryRun, null, false);
         }
 
         public ApplySpec(GroupSpec spec, boolean dryRun, @Nullable Long readLogIndex, boolean force) {
-            this(spec, dryRun, readLogIndex, force, "apply", "anonymous");
+            this(spec, dryRun, readLogIndex, force, "apply", "anonymous", false, Map.of());
         }
     }
 
@@ -223,6 +229,17 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(10) boolean force,
             @Wire(11) long dataBytes)
             implements GroupRequest<GroupReply.Command> {}
+
+    /** Keeps the backup of {@code source} for a new disk of {@code groupName}, until {@link ReleaseOrigin}. A null {@code requestId} only checks. */
+    @Wire(350)
+    record RetainDisk(
+            @Wire(1) DiskSource source,
+            @Wire(2) String groupName,
+            @Wire(3) @Nullable String requestId) implements GroupRequest<GroupReply.RetainedDisk> {}
+
+    /** Answers {@code RUNNING} while the group reads, or may come to read, from the disk that {@code requestId} has retained. */
+    @Wire(351)
+    record CheckOrigin(@Wire(1) String requestId) implements GroupRequest<GroupReply.Command> {}
 
     /** Tells the origin that the clone which {@code requestId} created no longer reads from it. */
     @Wire(13)

@@ -34,9 +34,9 @@ public record AuditedChange(
     private static final int MAX_QUEUED_COUNT = 512;
     private static final int MAX_SPEC_DETAIL_LENGTH = 30_000;
 
-    /** {@code oldSpec} is null for a creation. */
+    /** {@code oldSpec} is null for a creation. {@code prefix} precedes the changed keys. */
     public static AuditedChange describeApply(
-            GroupRequest.ApplySpec request, @Nullable GroupSpec oldSpec, long timeMillis) {
+            GroupRequest.ApplySpec request, @Nullable GroupSpec oldSpec, long timeMillis, String prefix) {
         String differences = SpecDifference.compareSpecs(oldSpec, request.spec()).stream()
                 .map(SpecDifference::formatText)
                 .collect(Collectors.joining("; "));
@@ -45,7 +45,7 @@ public record AuditedChange(
                 timeMillis,
                 request.operator(),
                 request.requestId(),
-                AuditEvent.formatDetail(differences, MAX_SPEC_DETAIL_LENGTH),
+                AuditEvent.formatDetail(prefix + differences, MAX_SPEC_DETAIL_LENGTH),
                 AuditEvent.DONE);
     }
 
@@ -150,6 +150,7 @@ public record AuditedChange(
                     GroupCommand.RetireBranch _,
                     GroupCommand.DiscardFormerBranch _,
                     GroupCommand.BeginClone _,
+                    GroupCommand.RetainDisk _,
                     GroupCommand.EndClone _,
                     GroupCommand.FillGap _,
                     GroupCommand.RecordCopiedAddress _,

@@ -28,6 +28,7 @@ public final class BackupTable {
      *
      * @param created whether the clone is known to exist
      * @param force whether to create it although former clients of {@code groupName} could reconnect
+     * @param isSingleDisk whether {@code groupName} only creates a disk from the backup, which that group decides
      */
     public record Clone(
             @Stored("requestId") String requestId,
@@ -35,7 +36,8 @@ public final class BackupTable {
             @Stored("groupName") String groupName,
             @Stored("startServers") boolean startServers,
             @Stored("created") boolean created,
-            @Stored("force") boolean force) {
+            @Stored("force") boolean force,
+            @Stored("isSingleDisk") boolean isSingleDisk) {
         /** Differs from {@code backupId} if the clone reads a fork. */
         public String getRetainedBackupId() {
             return Names.removeForkSuffix(backupId);
@@ -299,6 +301,7 @@ public final class BackupTable {
                 requests.putEntry(request);
                 recordCloneCreation(request.requestId(), request.hasActed());
             }
+            case GroupCommand.RetainDisk(Clone clone) -> addClone(clone);
             case GroupCommand.EndClone(String requestId) -> removeClone(requestId);
             case GroupCommand.SetHold hold -> {
                 requests.putEntry(hold.request());
@@ -364,7 +367,13 @@ public final class BackupTable {
             clonesByRequestId.computeIfPresent(
                     requestId,
                     (_, clone) -> new Clone(
-                            requestId, clone.backupId(), clone.groupName(), clone.startServers(), true, clone.force()));
+                            requestId,
+                            clone.backupId(),
+                            clone.groupName(),
+                            clone.startServers(),
+                            true,
+                            clone.force(),
+                            false));
         } else {
             removeClone(requestId);
         }

@@ -5,12 +5,17 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.model.Stored;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The backups in other groups' logs that a restored group or a drill depends on. It is part of {@link GroupState}. */
+/** The backups in other groups' logs that a restored group, a drill or a new disk depends on. It is part of {@link GroupState}. */
 final class CloneState {
     @Stored("origin")
     private @Nullable CloneOrigin origin;
+
+    /** These are copied after {@link #origin}, and are read until then. */
+    @Stored("queuedOrigins")
+    private final List<CloneOrigin> queuedOrigins = new ArrayList<>();
 
     @Stored("formerOrigins")
     private final List<CloneOrigin> formerOrigins = new ArrayList<>();
@@ -18,6 +23,22 @@ final class CloneState {
     @Nullable
     CloneOrigin getOrigin() {
         return origin;
+    }
+
+    List<CloneOrigin> listOrigins() {
+        return origin == null
+                ? List.of()
+                : Stream.concat(Stream.of(origin), queuedOrigins.stream()).toList();
+    }
+
+    @Nullable
+    CloneOrigin findOrigin(int diskNumber) {
+        for (CloneOrigin candidate : listOrigins()) {
+            if (candidate.disk() == null || candidate.disk().number() == diskNumber) {
+                return candidate;
+            }
+        }
+        return null;
     }
 
     List<CloneOrigin> listFormerOrigins() {
@@ -34,14 +55,24 @@ final class CloneState {
         }
     }
 
-    void attachOrigin(CloneOrigin newOrigin) {
-        origin = newOrigin;
+    /** No origin may be attached yet. */
+    void attachOrigins(@Nullable List<CloneOrigin> newOrigins) {
+        if (newOrigins != null) {
+            origin = newOrigins.getFirst();
+            queuedOrigins.addAll(newOrigins.subList(1, newOrigins.size()));
+        }
     }
 
-    void detachOrigin() {
+    void detachOrigins() {
+        formerOrigins.addAll(listOrigins());
+        origin = null;
+        queuedOrigins.clear();
+    }
+
+    private void detachOrigin() {
         if (origin != null) {
             formerOrigins.add(origin);
-            origin = null;
+            origin = queuedOrigins.isEmpty() ? null : queuedOrigins.removeFirst();
         }
     }
 }

@@ -147,6 +147,13 @@ public final class DiskOwners {
                 .forEach(kill -> killedServers.add(kill.serverName()));
     }
 
+    /** The highest instance number stays, so that the removed disk's last instance cannot claim a later disk. */
+    void removeOwner(long index, int diskNumber) {
+        logIndex = index;
+        owners.remove(diskNumber);
+        instanceNumbers.remove(diskNumber);
+    }
+
     void removeOwners() {
         owners.clear();
         instanceNumbers.clear();

@@ -1,11 +1,14 @@
 package dev.custody.group.state;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus;
@@ -162,6 +165,7 @@ public sealed interface GroupCommand {
      *
      * @param clearsLastWrite false only in the entries of 0.1.0 and 0.2.0
      * @param audit null in the entries of releases up to 0.3.0
+     * @param origins those of the new disks that start with the content of a backup; null without any
      */
     @Stored("Create")
     record Create(
@@ -170,7 +174,8 @@ public sealed interface GroupCommand {
             @Stored("takeoverId") UUID takeoverId,
             @Stored("timeMillis") long timeMillis,
             @Stored("clearsLastWrite") boolean clearsLastWrite,
-            @Stored("audit") @Nullable AuditedChange audit)
+            @Stored("audit") @Nullable AuditedChange audit,
+            @Stored("origins") @Nullable List<CloneOrigin> origins)
             implements GroupCommand {}
 
     /** {@code clearsLastWrite} is as in {@link Create}. */
@@ -211,6 +216,9 @@ public sealed interface GroupCommand {
     @Stored("RecordCloneCreation")
     record RecordCloneCreation(@Stored("request") RequestTable.Entry request) implements BackupCommand {}
 
+    @Stored("RetainDisk")
+    record RetainDisk(@Stored("order") BackupTable.Clone order) implements BackupCommand {}
+
     @Stored("EndClone")
     record EndClone(@Stored("requestId") String requestId) implements BackupCommand {}
 
@@ -244,7 +252,8 @@ public sealed interface GroupCommand {
     /**
      * Labels the head as a recovery point.
      *
-     * @param request null for a scheduled point
+     * @param request null unless a job has created the point
+     * @param removal null unless the next entry removes disks
      * @param snapshotId if not null, the point is also the mirror's next snapshot
      */
     @Stored("CreateRecoveryPoint")
@@ -255,8 +264,27 @@ public sealed interface GroupCommand {
             @Stored("timeMillis") long timeMillis,
             @Stored("retentionMillis") @Nullable Long retentionMillis,
             @Stored("localOnly") boolean localOnly,
-            @Stored("snapshotId") @Nullable UUID snapshotId)
-            implements GroupCommand {}
+            @Stored("snapshotId") @Nullable UUID snapshotId,
+            @Stored("removal") @Nullable Requester removal)
+            implements GroupCommand {
+        /** What a point's label says of the request that caused it. */
+        public record Requester(
+                @Stored("requestId") String requestId,
+                @Stored("operator") String operator) {}
+
+        Backup.Cause getCause() {
+            if (removal != null) {
+                return Backup.Cause.REMOVE_DISKS;
+            }
+            return request == null ? Backup.Cause.SCHEDULE : Backup.Cause.MANUAL;
+        }
+
+        Requester getRequester() {
+            return request != null
+                    ? new Requester(request.requestId(), request.operator())
+                    : requireNonNullElse(removal, new Requester("", AuditEvent.AUTOMATIC_ACTOR));
+        }
+    }
 
     /** Queues the copy of a recovery point, against {@code baseBackupId} or, if that is null, the standby's snapshot. */
     @Stored("QueuePointCopy")
@@ -368,12 +396,13 @@ public sealed interface GroupCommand {
             @Stored("request") RequestTable.Entry request,
             @Stored("backupId") String backupId) implements BackupCommand {}
 
-    /** {@code audit} is as in {@link Create}. */
+    /** The entry's blocks erase the disks that {@code spec} lacks. {@code audit} and {@code origins} are as in {@link Create}. */
     @Stored("ChangeSpec")
     record ChangeSpec(
             @Stored("spec") GroupSpec spec,
             @Stored("timeMillis") long timeMillis,
-            @Stored("audit") @Nullable AuditedChange audit)
+            @Stored("audit") @Nullable AuditedChange audit,
+            @Stored("origins") @Nullable List<CloneOrigin> origins)
             implements GroupCommand {}
 
     /** An operator has applied the present spec again, which fences the changes that were decided before it. */

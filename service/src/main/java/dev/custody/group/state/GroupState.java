@@ -108,6 +108,9 @@ public final class GroupState {
     @Stored("owners")
     private final DiskOwners owners = new DiskOwners();
 
+    @Stored("removedDisks")
+    private final RemovedDisks removedDisks = new RemovedDisks();
+
     @Stored("handovers")
     private final Handovers handovers = new Handovers();
 
@@ -226,15 +229,26 @@ public final class GroupState {
         return layout != null && layout.spec().describesDeletedGroup();
     }
 
-    /** Returns null unless the group is a clone that still reads from its origin. */
+    /** Returns the origin that is copied first, or null if no disk reads from one. */
     public @Nullable CloneOrigin getOrigin() {
         return clone.getOrigin();
     }
 
+    /** Returns null if the disk holds all its blocks. */
+    public @Nullable CloneOrigin findOrigin(int diskNumber) {
+        return clone.findOrigin(diskNumber);
+    }
+
+    public boolean hasOrigin(String requestId) {
+        return clone.listOrigins().stream()
+                .anyMatch(origin -> origin.requestId().equals(requestId));
+    }
+
     /** The data that a restored group still reads from its backup is on its disks, and not in its layers. */
     public long getUncopiedBytes() {
-        CloneOrigin origin = getOrigin();
-        return origin == null ? 0 : origin.uncopiedBytes();
+        return clone.listOrigins().stream()
+                .mapToLong(CloneOrigin::uncopiedBytes)
+                .sum();
     }
 
     /** Lists the origins that have not confirmed the release of their backup. */
@@ -344,6 +358,10 @@ public final class GroupState {
         RecoveryTimeline timeline = findActiveTimeline();
         return !listDependencies().isEmpty()
                 && (timeline == null || timeline.startup().startMillis() == null);
+    }
+
+    public RemovedDisks getRemovedDisks() {
+        return removedDisks;
     }
 
     public Handovers getHandovers() {
@@ -468,6 +486,9 @@ public final class GroupState {
         CustodyRecord before = custody.current();
         long previousActiveSinceEpoch = custody.activeSinceEpoch();
         Layout previousLayout = chain.getLayout();
+        if (isContentReplacedBy(command)) {
+            removedDisks.forgetRemovals();
+        }
         applyCommand(index, command, editor);
         if (!Objects.equals(previousLayout, chain.getLayout())
                 || command instanceof GroupCommand.BeginIncomingCopy
@@ -555,6 +576,7 @@ public final class GroupState {
                 creations
                         .subList(0, Math.max(0, creations.size() - MAX_CREATION_COUNT))
                         .clear();
+                clone.attachOrigins(create.origins());
                 if (create.clearsLastWrite()) {
                     lastWriteMillis = SnapshotChain.NEVER;
                 }
@@ -571,9 +593,13 @@ public final class GroupState {
                     lastWriteMillis = SnapshotChain.NEVER;
                 }
                 requests.putEntry(request);
-                clone.attachOrigin(newOrigin);
+                clone.attachOrigins(List.of(newOrigin));
                 custody = beginTransition(editor)
-                        .applyCreation(newOrigin.layout(), request.result().epoch(), takeoverId, request.timeMillis());
+                        .applyCreation(
+                                requireNonNull(newOrigin.layout()),
+                                request.result().epoch(),
+                                takeoverId,
+                                request.timeMillis());
             }
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
@@ -588,7 +614,7 @@ public final class GroupState {
             case GroupCommand.BackupCommand backupCommand -> backups.apply(backupCommand, requests);
             case GroupCommand.DeleteGroup deletion -> {
                 custody = beginTransition(editor).applyDeletion(deletion);
-                clone.detachOrigin();
+                clone.detachOrigins();
                 paused = false;
             }
             case GroupCommand.RestoreInPlace restore ->
@@ -600,6 +626,8 @@ public final class GroupState {
                 paused = isPaused;
             }
             case GroupCommand.ChangeSpec change -> {
+                removeDisks(change, editor);
+                clone.attachOrigins(change.origins());
                 chain.changeSpec(change.spec(), change.timeMillis());
                 if (change.audit() != null) {
                     specHistory.addChange(change.audit(), custody.current().epoch());
@@ -659,6 +687,20 @@ public final class GroupState {
                 pinnedSnapshots.put(snapshotId, requireNonNull(chain.findSnapshot(snapshotId)));
             case GroupCommand.UnpinSnapshot(UUID snapshotId) -> pinnedSnapshots.remove(snapshotId);
             case GroupCommand.RebuildReplicas _ -> {}
+        }
+    }
+
+    /** Precedes the change of the layout. The entry's blocks erase the disks. */
+    private void removeDisks(GroupCommand.ChangeSpec change, LayerEditor editor) {
+        Layout layout = requireNonNull(chain.getLayout(), "a group is created before its spec changes");
+        List<Integer> diskNumbers = layout.listDiskNumbersMissingIn(change.spec());
+        for (int diskNumber : diskNumbers) {
+            removedDisks.recordRemoval(logIndex, diskNumber, layout.isManagedDisk(diskNumber));
+            owners.removeOwner(logIndex, diskNumber);
+            fenceWriter(diskNumber);
+        }
+        if (!diskNumbers.isEmpty()) {
+            chain.writeHead(change.timeMillis(), editor);
         }
     }
 

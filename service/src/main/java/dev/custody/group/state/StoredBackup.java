@@ -115,7 +115,7 @@ public record StoredBackup(
     /** The lineage of {@code chain} must already end with the point. */
     static StoredBackup captureRecoveryPoint(SnapshotChain chain, long epoch, GroupCommand.CreateRecoveryPoint point) {
         Layout layout = requireNonNull(chain.getLayout(), "an active group has a spec");
-        RequestTable.Entry request = point.request();
+
         Snapshot mirrored = chain.getOldest().snapshot();
         var label = new Backup(
                 point.backupId(),
@@ -126,12 +126,12 @@ public record StoredBackup(
                 mirrored.id(),
                 mirrored.timeMillis(),
                 point.timeMillis(),
-                request == null ? "" : request.requestId(),
-                request == null ? AuditEvent.AUTOMATIC_ACTOR : request.operator(),
+                point.getRequester().requestId(),
+                point.getRequester().operator(),
                 layout.spec(),
                 0,
                 null,
-                request == null ? Backup.Cause.SCHEDULE : Backup.Cause.MANUAL,
+                point.getCause(),
                 false,
                 null,
                 List.of(),

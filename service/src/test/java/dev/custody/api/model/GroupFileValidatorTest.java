@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import dev.custody.model.Blocks;
+import dev.custody.model.DiskSource;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.ServerSpec;
@@ -26,7 +27,8 @@ class GroupFileValidatorTest {
         assertThat(validateGroups("{name: orders, " + SERVERS + "}"))
                 .containsExactly(new GroupFileValidator.ValidGroup(
                         new GroupSpec("orders", 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server)),
-                        null));
+                        null,
+                        Map.of()));
     }
 
     @Test
@@ -42,7 +44,7 @@ class GroupFileValidatorTest {
         assertThat(validateGroups("""
                 {name: orders, active_region: north, priority: 1, rpo: 2m, rpo_policy: report, labels: {tier: gold},
                  servers: [{name: db, boot_order: 2, driver: process, parameters: {port: 80}, hosts: {south: south-2},
-                            disks: [{name: data, size: 256TiB}]}]}"""))
+                            disks: [{name: data, size: 256TiB, from: "fork:base.e1-0000000a/system"}]}]}"""))
                 .containsExactly(new GroupFileValidator.ValidGroup(
                         new GroupSpec(
                                 "orders",
@@ -51,7 +53,8 @@ class GroupFileValidatorTest {
                                 GroupSpec.RpoPolicy.REPORT,
                                 Map.of("tier", "gold"),
                                 List.of(server)),
-                        "north"));
+                        "north",
+                        Map.of("data", new DiskSource("base.e1-0000000a-fork", "system"))));
     }
 
     @ParameterizedTest

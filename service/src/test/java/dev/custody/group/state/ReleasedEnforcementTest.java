@@ -61,7 +61,7 @@ final class ReleasedEnforcementTest {
     private static GroupState createState(RpoPolicy policy) {
         var state = new GroupState();
         var spec = new GroupSpec("orders", 5, 60_000, policy, Map.of(), List.of());
-        applyCommand(state, new GroupCommand.Create(spec, 1, new UUID(1, 1), 0, true, null));
+        applyCommand(state, new GroupCommand.Create(spec, 1, new UUID(1, 1), 0, true, null, null));
         return state;
     }
 

@@ -37,7 +37,7 @@ class ReleasedSealTest {
         var state = new GroupState();
         var editor = new IgnoringEditor();
 
-        state.apply(1, new GroupCommand.Create(spec, 1, new UUID(1, 1), 0, false, null), editor);
+        state.apply(1, new GroupCommand.Create(spec, 1, new UUID(1, 1), 0, false, null, null), editor);
         state.apply(2, new GroupCommand.BeginStandDown(request, demotion, 0, false), editor);
         state.apply(3, new GroupCommand.Seal(request, "north", null, tracksDeletion, false), editor);
 

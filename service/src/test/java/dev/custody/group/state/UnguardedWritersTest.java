@@ -24,7 +24,7 @@ final class UnguardedWritersTest {
                 new ServerSpec("a", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("a", 4096))),
                 new ServerSpec("b", 1, "qemu", Map.of(), Map.of(), List.of(new DiskSpec("b", 4096))));
         var spec = new GroupSpec("orders", 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), servers);
-        applyCommand(new GroupCommand.Create(spec, 1, new UUID(0, 1), 0, true, null));
+        applyCommand(new GroupCommand.Create(spec, 1, new UUID(0, 1), 0, true, null, null));
     }
 
     @Test
@@ -64,7 +64,8 @@ final class UnguardedWritersTest {
     void treatsAClientAsStaleIfAnEarlierReleaseReplacedItsContent() {
         applyCommand(new GroupCommand.AddUnguardedWriter(1, "client", null));
 
-        applyCommand(new GroupCommand.Create(state.getChain().getLayout().spec(), 3, new UUID(0, 3), 0, true, null));
+        applyCommand(
+                new GroupCommand.Create(state.getChain().getLayout().spec(), 3, new UUID(0, 3), 0, true, null, null));
 
         assertThat(GroupState.decode(state.encode()).describeClientEntries(0).stale())
                 .isEqualTo("client");

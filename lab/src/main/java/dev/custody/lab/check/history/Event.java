@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.AwaitedCopies.class),
     @JsonSubTypes.Type(Event.CloneStep.class),
     @JsonSubTypes.Type(Event.Resize.class),
+    @JsonSubTypes.Type(Event.RemovedDiskRead.class),
     @JsonSubTypes.Type(Event.Reconnection.class),
     @JsonSubTypes.Type(Event.Handover.class),
     @JsonSubTypes.Type(Event.AttachedRestore.class),
@@ -66,6 +67,22 @@ public sealed interface Event {
 
     /** A step that timed out or failed unexpectedly. {@code subject} is a group or a component of the checker. */
     record Stall(String subject, String message) implements Event {}
+
+    /** A disk that is created and removed in turn was read. {@code value} is null if the group lacked it. That group has no other events. */
+    record RemovedDiskRead(
+            String group,
+            String region,
+            Cause cause,
+            long expectedValue,
+            @Nullable Long value) implements Event {
+        /** What preceded the read. */
+        public enum Cause {
+            NEW_DISK,
+            COPIED_DISK,
+            REMOVAL_DURING_SPLIT,
+            BACKUP
+        }
+    }
 
     /** An observation of one group. */
     sealed interface GroupEvent extends Event {

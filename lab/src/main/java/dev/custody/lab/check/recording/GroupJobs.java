@@ -151,9 +151,14 @@ final class GroupJobs {
 
     /** Runs an unrecorded request for a clone of the group. The list is empty if the action does not apply to it. */
     List<JobView.Result> runForClone(String cloneName, String region, JobAction action) throws IOException {
+        return runUnrecorded(cloneName, region, action, false);
+    }
+
+    List<JobView.Result> runUnrecorded(String groupName, String region, JobAction action, boolean force)
+            throws IOException {
         String requestId = group + ":clone:" + cloneRequestCount++;
         return awaitResults(
-                new Request(requestId, region, action, false, JobTarget.NONE, null, new AtomicInteger(1)), cloneName);
+                new Request(requestId, region, action, force, JobTarget.NONE, null, new AtomicInteger(1)), groupName);
     }
 
     /** Clears the client entries of the group or of its clone. */

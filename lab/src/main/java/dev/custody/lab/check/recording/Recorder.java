@@ -76,6 +76,11 @@ public final class Recorder {
                 executor.execute(() -> runOrRecordStall("status sampler", () -> sampleUntilStopped(region)));
             }
             groups.forEach(group -> audits.put(group, startClients(group, hasOperators, executor)));
+            if (usesAllOperations && hasOperators) {
+                String group = "check-%d-disks".formatted(context.workload.seed());
+                var remover = new DiskRemover(context, group, new Random(group.hashCode()));
+                executor.execute(() -> runOrRecordStall(group, remover::removeUntilStopped));
+            }
             var drill = new TakeoverDrill(List.copyOf(audits.values()));
             runOrRecordStall("fault schedule", () -> faultSchedule.runTask(drill));
             context.stopWorkload();

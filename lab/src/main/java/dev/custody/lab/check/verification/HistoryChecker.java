@@ -9,6 +9,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -26,6 +27,10 @@ public final class HistoryChecker {
                 .collect(Collectors.groupingBy(GroupEvent::group, TreeMap::new, Collectors.toList()))
                 .forEach((group, groupEvents) ->
                         violations.addAll(checkGroup(new GroupRecord(group, groupEvents), start, faults)));
+        selectEvents(events, Event.RemovedDiskRead.class)
+                .filter(read -> !Objects.equals(read.value(), read.expectedValue()))
+                .forEach(read ->
+                        violations.add(new Violation(Promise.SAFE_REMOVAL, read.group(), "wrong content: " + read)));
         selectEvents(events, Stall.class)
                 .forEach(stall -> violations.add(new Violation(Promise.RECOVERY, stall.subject(), stall.message())));
         return violations;
@@ -53,6 +58,10 @@ public final class HistoryChecker {
                         selectEvents(events, Event.PointImage.class).findAny().isEmpty();
                     case ISOLATED_CLONE ->
                         selectEvents(events, Event.CloneStep.class).findAny().isEmpty();
+                    case SAFE_REMOVAL ->
+                        selectEvents(events, Event.RemovedDiskRead.class)
+                                .findAny()
+                                .isEmpty();
                     case CLEAN_RESIZE ->
                         selectEvents(events, Event.Resize.class).findAny().isEmpty();
                     case NO_LATE_WRITE ->

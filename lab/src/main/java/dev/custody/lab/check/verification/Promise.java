@@ -20,6 +20,7 @@ public enum Promise {
     EXACT_POINT,
     KEPT_POINT,
     CLEAN_RESIZE,
+    SAFE_REMOVAL,
     UNIQUE_EPOCH,
     GUARDED_STAND_DOWN,
     EXACT_ADOPTION,

@@ -114,6 +114,14 @@ class OperationHistoriesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"7,", "0, SAFE_REMOVAL", ", SAFE_REMOVAL"})
+    void checksContentOfRemovedDisk(Long value, Promise expectedPromise) {
+        history.addEvent(new Event.RemovedDiskRead("disks", SOUTH, Event.RemovedDiskRead.Cause.BACKUP, 7, value));
+
+        assertViolation(finishHistory(), expectedPromise);
+    }
+
+    @ParameterizedTest
     @CsvSource({"7,", "5, GUARDED_AUTO_TAKEOVER"})
     void checksSilenceBeforeAutomaticTakeover(int silentSeconds, Promise expectedPromise) {
         history.addStatus(

@@ -1,0 +1,23 @@
+package dev.custody.model;
+
+import java.util.Locale;
+
+/** What an apply does to the disk or the server {@code name}, beyond changing the spec. */
+public record SpecEffect(
+        @Wire(1) Kind kind, @Wire(2) String name, @Wire(3) String detail) {
+    /** A server's effect is listed only if it has an instance. */
+    public enum Kind {
+        @Wire(1)
+        REMOVE_DISK,
+        @Wire(2)
+        COPY_DISK,
+        @Wire(3)
+        RESTART_SERVER,
+        @Wire(4)
+        STOP_SERVER
+    }
+
+    public String formatText() {
+        return "%s %s: %s".formatted(kind.name().toLowerCase(Locale.ROOT).replace('_', ' '), name, detail);
+    }
+}

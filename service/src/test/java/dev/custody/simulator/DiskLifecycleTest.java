@@ -1,0 +1,310 @@
+package dev.custody.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.gateway.ExportName;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Backup;
+import dev.custody.model.Blocks;
+import dev.custody.model.CommandResult;
+import dev.custody.model.DiskSource;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerSpec;
+import dev.custody.model.SpecEffect;
+import dev.custody.servers.ServerInstance;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Removes the last disk of a group, and creates disks from its backup. */
+final class DiskLifecycleTest {
+    private static final String GROUP_NAME = PairFixture.GROUP_NAME;
+    private static final String KEPT_NAME = GroupOracle.DISK_NAMES.getFirst();
+    private static final String REMOVED_NAME = GroupOracle.DISK_NAMES.getLast();
+    private static final int DISK_BYTES = 4 << 20;
+
+    private final PairFixture pair = new PairFixture(1, DISK_BYTES);
+    private final Site north = pair.north;
+    private final Site south = pair.south;
+    private final ModelDisk disk = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
+
+    @BeforeEach
+    void writeDisk() {
+        disk.writeRandomRanges(20);
+    }
+
+    @Test
+    void keepsBackupInBothRegionsFor24Hours() {
+        String backupId = removeDisk();
+
+        assertThat(disk.tryWrite()).isEqualTo(DiskError.NOT_OWNER);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(south.awaitDetail(GROUP_NAME).spec().listDisks())
+                .map(DiskSpec::name)
+                .containsExactly(KEPT_NAME);
+        for (Site site : List.of(north, south)) {
+            new ModelDisk(site, GROUP_NAME, backupId, disk.copyContent()).checkAll();
+        }
+        pair.changeClocks(loop -> loop.skipTime(Duration.ofHours(23)));
+        assertThat(BackupFixture.findLabel(north, backupId))
+                .extracting(Backup::cause, Backup::requestId, Backup::operator)
+                .containsExactly(Backup.Cause.REMOVE_DISKS, "request", "ann");
+        pair.changeClocks(loop -> loop.skipTime(Duration.ofHours(2)));
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(BackupFixture.findLabel(north, backupId)).isNull();
+        assertThat(BackupFixture.findLabel(south, backupId)).isNull();
+    }
+
+    @Test
+    void refusesRemovalWithoutFlagDuringCutAndWhileFlagged() {
+        GroupSpec spec = createSpec(GROUP_NAME, KEPT_NAME);
+        assertThat(applySpec(north, new GroupRequest.ApplySpec(spec, false))
+                        .result()
+                        .reason())
+                .isEqualTo(RefusalReason.INVALID_SPEC_CHANGE);
+
+        pair.cutLink();
+        assertThat(applySpec(north, spec, Map.of()).result().reason()).isEqualTo(RefusalReason.PEER_UNREACHABLE);
+        pair.runJob(south, JobAction.TAKEOVER);
+        assertThat(applySpec(south, spec, Map.of()).result().reason()).isEqualTo(RefusalReason.SPLIT_BRAIN_RISK);
+        pair.link.healPartitions();
+        assertThat(applySpec(north, spec, Map.of()).result().outcome()).isEqualTo(Outcome.REFUSED);
+
+        disk.checkAll();
+        assertThat(north.awaitDetail(GROUP_NAME).backups()).isEmpty();
+    }
+
+    @Test
+    void laterDiskNeedsForceAndIsEmptyInBothRegions() {
+        removeDisk();
+        GroupSpec spec = createSpec(GROUP_NAME, KEPT_NAME, REMOVED_NAME);
+
+        assertThat(applySpec(north, spec, Map.of()).result().reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        BackupFixture.applySpec(north, spec);
+
+        var later = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
+        assertThat(disk.tryWrite()).isNotNull();
+        later.checkAll();
+        later.writeDenseRange(1, 10);
+        pair.awaitMirrored();
+        pair.runJob(south, JobAction.TAKEOVER);
+        new ModelDisk(south, GROUP_NAME, null, later.copyContent()).checkAll();
+    }
+
+    @Test
+    void restoresRemovedDiskInPlace() {
+        BackupFixture.completeJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(removeDisk()));
+
+        pair.awaitMirrored();
+        pair.runJob(south, JobAction.TAKEOVER);
+        new ModelDisk(south, GROUP_NAME, null, disk.copyContent()).checkAll();
+    }
+
+    @Test
+    void comparesAndClonesStateThatLacksRemovedDisk() {
+        removeDisk();
+        BackupFixture.applySpec(north, createSpec(GROUP_NAME, KEPT_NAME, "third"));
+        String pointId = BackupFixture.completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE)
+                .backupId();
+
+        assertThat(north.awaitReply(GROUP_NAME, new GroupRequest.DiffWithFork()).disks())
+                .map(GroupReply.DiskDiff::diskName)
+                .containsExactly(KEPT_NAME, "third");
+        BackupFixture.completeJob(north, JobAction.RESTORE_AS_GROUP, new JobTarget(pointId, "clone", false));
+        pair.awaitMirrored(north, "clone");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {GROUP_NAME, "other"})
+    void createsWritableDisksFromBackup(String groupName) {
+        var source = new DiskSource(removeDisk(), REMOVED_NAME);
+        if (!groupName.equals(GROUP_NAME)) {
+            north.region().placeGroup(groupName);
+        }
+        blockCopies(true);
+
+        GroupReply.Command reply =
+                applySpec(north, createSpec(groupName, KEPT_NAME, "x", "y"), Map.of("x", source, "y", source));
+
+        assertThat(reply.effects())
+                .map(SpecEffect::kind)
+                .containsExactly(SpecEffect.Kind.COPY_DISK, SpecEffect.Kind.COPY_DISK);
+        ModelDisk second = new ModelDisk(north, new ExportName(groupName, "y", null, null), disk.copyContent());
+        second.writeDenseRange(0, Blocks.BLOCK_BYTES);
+        second.checkAll();
+        assertThat(north.awaitStatus(groupName).protection()).isEqualTo(Protection.SEEDING);
+        assertThat(deleteBackup(source).reason()).isEqualTo(RefusalReason.BACKUP_IN_USE);
+        blockCopies(false);
+        second.writeRandomRanges(20);
+        pair.awaitMirrored(north, groupName);
+        assertThat(deleteBackup(source).outcome()).isEqualTo(Outcome.DONE);
+        south.forceTakeover(groupName);
+        new ModelDisk(south, new ExportName(groupName, "x", null, null), disk.copyContent()).checkAll();
+        new ModelDisk(south, new ExportName(groupName, "y", null, null), second.copyContent()).checkAll();
+    }
+
+    @Test
+    void refusesInvalidSourcesAndReleasesValidOnes() {
+        var source = new DiskSource(removeDisk(), REMOVED_NAME);
+        GroupSpec spec = createSpec(GROUP_NAME, KEPT_NAME, "x", "y");
+        for (DiskSource invalid : List.of(
+                new DiskSource(source.backupId(), "absent"),
+                new DiskSource("absent.e1-00000000", KEPT_NAME),
+                new DiskSource(Names.formatForkId(source.backupId()), KEPT_NAME))) {
+            assertThat(applySpec(north, spec, Map.of("x", source, "y", invalid))
+                            .result()
+                            .reason())
+                    .isEqualTo(RefusalReason.UNKNOWN_BACKUP);
+        }
+        assertThat(applySpec(north, Deployment.replacePolicy(spec, GroupSpec.RpoPolicy.STRICT), Map.of("x", source))
+                        .result()
+                        .reason())
+                .isEqualTo(RefusalReason.INVALID_SPEC_CHANGE);
+        var smallServer =
+                new ServerSpec("x", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("x", DISK_BYTES - 512)));
+        assertThat(applySpec(
+                                north,
+                                Deployment.replaceServers(
+                                        spec, List.of(spec.servers().getFirst(), smallServer), null),
+                                Map.of("x", source))
+                        .result()
+                        .message())
+                .contains("at least " + DISK_BYTES);
+
+        assertThat(north.awaitDetail(GROUP_NAME).spec().listDisks()).hasSize(1);
+        assertThat(deleteBackup(source).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void releasesBackupThatDelayedRequestHasRetained() {
+        var source = new DiskSource(removeDisk(), REMOVED_NAME);
+        north.awaitReply(GROUP_NAME, new GroupRequest.RetainDisk(source, GROUP_NAME, "abandoned/disk"));
+        assertThat(deleteBackup(source).reason()).isEqualTo(RefusalReason.BACKUP_IN_USE);
+
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        assertThat(deleteBackup(source).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void stopsOnlyAffectedServersBeforeRemovalAndRestartsThemIfAbandoned() {
+        disk.close();
+        Map<String, SimulatedHost> hosts = SimulatedHost.installHosts(north, GROUP_NAME);
+        pair.restartRegion(north, _ -> {});
+        BackupFixture.applySpec(
+                north,
+                createManagedSpec(List.of(List.of(KEPT_NAME, REMOVED_NAME), List.of("retired"), List.of("other"))));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        GroupSpec spec = createManagedSpec(List.of(List.of(KEPT_NAME), List.of("other")));
+
+        GroupReply.Command reply = applySpec(north, spec, Map.of());
+
+        assertThat(reply.result().outcome()).isEqualTo(Outcome.RUNNING);
+        assertThat(reply.effects())
+                .map(effect -> effect.kind() + " " + effect.name())
+                .containsExactly(
+                        "REMOVE_DISK " + REMOVED_NAME,
+                        "REMOVE_DISK retired",
+                        "RESTART_SERVER " + KEPT_NAME,
+                        "STOP_SERVER retired");
+        pair.scheduler.runFor(Duration.ofSeconds(8));
+        assertThat(listInstances(hosts)).map(ServerInstance::serverName).containsExactly("other");
+        ServerInstance unaffected = listInstances(hosts).getFirst();
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(listInstances(hosts)).hasSize(3);
+
+        while (applySpec(north, spec, Map.of()).result().outcome() == Outcome.RUNNING) {
+            pair.scheduler.runFor(Duration.ofMillis(200));
+        }
+        assertThat(listInstances(hosts)).containsExactly(unaffected);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(listInstances(hosts))
+                .contains(unaffected)
+                .map(ServerInstance::diskNames)
+                .containsExactlyInAnyOrder(List.of(KEPT_NAME), List.of("other"));
+        assertThat(applySpec(
+                                north,
+                                createManagedSpec(List.of(List.of(KEPT_NAME), List.of("retired"), List.of("other"))),
+                                Map.of())
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+    }
+
+    private static List<ServerInstance> listInstances(Map<String, SimulatedHost> hosts) {
+        return hosts.values().stream()
+                .flatMap(host -> host.listAdoptedInstances().stream())
+                .toList();
+    }
+
+    private void blockCopies(boolean isBlocked) {
+        north.region()
+                .getNetwork()
+                .setDropFilter(message -> isBlocked
+                        && message instanceof GroupMessage.Call call
+                        && call.request() instanceof GroupRequest.ReadAllocated);
+    }
+
+    private CommandResult deleteBackup(DiskSource source) {
+        return north.runJob(GROUP_NAME, JobAction.DELETE_BACKUP, false, JobTarget.selectBackup(source.backupId()));
+    }
+
+    private String removeDisk() {
+        CommandResult result =
+                applySpec(north, createSpec(GROUP_NAME, KEPT_NAME), Map.of()).result();
+        assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
+        return result.backupId();
+    }
+
+    private GroupReply.Command applySpec(Site site, GroupSpec spec, Map<String, DiskSource> sources) {
+        return applySpec(site, new GroupRequest.ApplySpec(spec, false, null, false, "request", "ann", true, sources));
+    }
+
+    private GroupReply.Command applySpec(Site site, GroupRequest.ApplySpec request) {
+        CompletableFuture<GroupReply.Command> reply =
+                site.region().callGroup(request.spec().name(), request);
+        pair.scheduler.runUntil("the apply is answered", reply::isDone, Site.RECOVERY_TIMEOUT);
+        return reply.join();
+    }
+
+    private static GroupSpec createSpec(String groupName, String... diskNames) {
+        return createSpec(groupName, null, Stream.of(diskNames).map(List::of).toList());
+    }
+
+    private static GroupSpec createManagedSpec(List<List<String>> diskNamesByServer) {
+        return createSpec(GROUP_NAME, SimulatedHost.DRIVER_NAME, diskNamesByServer);
+    }
+
+    /** Each server is named after its first disk. */
+    private static GroupSpec createSpec(String groupName, String driverName, List<List<String>> diskNamesByServer) {
+        List<ServerSpec> servers = diskNamesByServer.stream()
+                .map(names -> new ServerSpec(
+                        names.getFirst(),
+                        1,
+                        driverName,
+                        Map.of(),
+                        Map.of(),
+                        names.stream()
+                                .map(name -> new DiskSpec(name, DISK_BYTES))
+                                .toList()))
+                .toList();
+        return new GroupSpec(groupName, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), servers);
+    }
+}
