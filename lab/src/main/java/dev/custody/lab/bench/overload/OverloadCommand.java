@@ -1,4 +1,5 @@
 package dev.custody.lab.bench.overload;
+import dev.custody.lab.bench.storm.workload.DataKind;
 
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
@@ -45,6 +46,13 @@ public final class OverloadCommand implements Callable<Integer> {
             description = "What the heavy writers offer together, as a multiple of the link rate.")
     private double loadFactor;
 
+    @Option(
+            names = "--data",
+            paramLabel = "KIND",
+            defaultValue = "random",
+            description = "What the heavy writers write: random, database, postgres or sqlite.")
+    private DataKind data;
+
     @Option(names = "--rpo", paramLabel = "DURATION", defaultValue = "60s", description = "Every group's RPO.")
     private Duration rpo;
 
@@ -79,7 +87,7 @@ public final class OverloadCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         var link = new LinkSettings(rtt.toMillis(), linkBitsPerSecond);
         var parameters = new OverloadParameters(
-                scenario, heavyCount, lightCount, loadFactor, rpo.toMillis(), duration.toMillis(), link);
+                scenario, heavyCount, lightCount, loadFactor, data, rpo.toMillis(), duration.toMillis(), link);
         OverloadReport report = benchmarkCluster.runScenario(
                 new ClusterOptions(nodeCount, link, Map.of()).withMatchingNodeLinkRate(),
                 output,

@@ -52,6 +52,15 @@ final class OverloadLoad implements Closeable {
                 writers.stream().map(writer -> writer.getWorkload().groupName()).toList());
     }
 
+    /** See {@link SequentialWriter#writeBase}. */
+    void writeBases(Duration duration) throws IOException {
+        ParallelTasks.runForEach(writers, writers.size(), writer -> {
+            try (NbdClient disk = connectDisk(NORTH, writer)) {
+                writer.writeBase(disk, duration);
+            }
+        });
+    }
+
     void startWriters() {
         writerTask = ParallelTasks.startTask(() -> ParallelTasks.runForEach(writers, writers.size(), writer -> {
             try (NbdClient disk = connectDisk(NORTH, writer)) {

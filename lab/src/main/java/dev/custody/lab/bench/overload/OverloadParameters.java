@@ -1,4 +1,5 @@
 package dev.custody.lab.bench.overload;
+import dev.custody.lab.bench.storm.workload.DataKind;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
@@ -18,6 +19,7 @@ record OverloadParameters(
         int heavyCount,
         int lightCount,
         double loadFactor,
+        DataKind data,
         long rpoMillis,
         long durationMillis,
         LinkSettings link) {
@@ -33,6 +35,10 @@ record OverloadParameters(
     /** Heavy writers cycle through these sizes, and offer rates in the ratio 1:2:3. */
     private static final List<Integer> HEAVY_WRITE_BYTES = List.of(16 << 10, 64 << 10, 128 << 10);
 
+    /** The other kinds need several disks in a group, or several groups. */
+    private static final List<DataKind> DATA_KINDS =
+            List.of(DataKind.RANDOM, DataKind.DATABASE, DataKind.POSTGRES, DataKind.SQLITE);
+
     enum Scenario {
         STEADY,
         /** The link drops to a third of its rate, and the nodes are not told. */
@@ -42,7 +48,8 @@ record OverloadParameters(
     }
 
     /** One group and its only writer. */
-    record Workload(String groupName, RpoPolicy rpoPolicy, int writeBytes, double offeredBytesPerSecond) {}
+    record Workload(
+            String groupName, RpoPolicy rpoPolicy, DataKind data, int writeBytes, double offeredBytesPerSecond) {}
 
     OverloadParameters {
         checkRange("--heavy", heavyCount, 1, MAX_GROUP_COUNT);
@@ -50,6 +57,9 @@ record OverloadParameters(
         if (!(loadFactor > 0 && loadFactor <= MAX_LOAD_FACTOR)) {
             throw new IllegalArgumentException(
                     "--load-factor=%s must be above 0 and at most %d".formatted(loadFactor, MAX_LOAD_FACTOR));
+        }
+        if (!DATA_KINDS.contains(data)) {
+            throw new IllegalArgumentException("--data must be random, database, postgres or sqlite");
         }
         checkDuration("--rpo", rpoMillis);
         checkDuration("--duration", durationMillis);
@@ -75,6 +85,7 @@ record OverloadParameters(
                 .mapToObj(index -> new Workload(
                         "heavy-" + index,
                         RpoPolicy.ENFORCE,
+ data,
                         HEAVY_WRITE_BYTES.get(selectSizeIndex(index)),
                         loadFactor * computeLinkBytesPerSecond() * (1 + selectSizeIndex(index)) / totalWeight))
                 .toList();
@@ -85,7 +96,7 @@ record OverloadParameters(
         String prefix = policy == RpoPolicy.ENFORCE ? "light-" : "control-";
         double bytesPerSecond = LIGHT_SHARE * computeLinkBytesPerSecond() / (2 * lightCount);
         return IntStream.range(0, lightCount)
-                .mapToObj(index -> new Workload(prefix + index, policy, BLOCK_BYTES, bytesPerSecond))
+                .mapToObj(index -> new Workload(prefix + index, policy, DataKind.RANDOM, BLOCK_BYTES, bytesPerSecond))
                 .toList();
     }
 

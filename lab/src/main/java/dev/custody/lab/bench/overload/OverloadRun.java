@@ -58,6 +58,8 @@ final class OverloadRun {
         for (OverloadLoad load : listLoads()) {
             operations.applyGroups(load.defineGroups(parameters.getRpo()));
         }
+        // The start of a scenario takes under one RPO, unless it is a resync.
+        heavyLoad.writeBases(parameters.getRpo().plusMillis(parameters.durationMillis()));
         operations.awaitGroups(GroupSelection.ALL, GroupCondition.MIRRORED);
         TimeWindow window;
         double linkUtilization;

@@ -1,4 +1,6 @@
 package dev.custody.lab.bench.overload;
+import java.time.Duration;
+import dev.custody.lab.bench.storm.workload.OverwrittenDisk;
 
 import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.overload.OverloadParameters.Workload;
@@ -13,17 +15,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.DoubleStream;
 
 /**
- * Appends incompressible data to one disk with one write outstanding, so every snapshot holds a prefix of the writes. It
+ * Writes one disk in address order with one write outstanding, so every snapshot holds a prefix of the writes. It
  * does not make up for lost time. Its results may be read once {@link #writeUntilStopped} has returned.
  */
 final class SequentialWriter {
     private final Workload workload;
+    private final OverwrittenDisk content;
 
     /** From the request to the reply, for each write in order. */
     private final List<TimeWindow> writeTimes = new ArrayList<>();
 
+    /** The number of writes whose range holds the base. */
+    private int baseWriteCount;
+
     SequentialWriter(Workload workload) {
         this.workload = workload;
+        this.content = new OverwrittenDisk(workload.data(), createRandom(0).nextLong());
     }
 
     Workload getWorkload() {
@@ -34,6 +41,15 @@ final class SequentialWriter {
         return writeTimes;
     }
 
+    /** Writes the data that the writes of {@code duration} will replace, if their kind has any. */
+    void writeBase(NbdClient disk, Duration duration) throws IOException {
+        double byteCount = content.hasBase() ? workload.offeredBytesPerSecond() * duration.toSeconds() : 0;
+        for (; computeOffset(baseWriteCount) < byteCount; baseWriteCount++) {
+            long offset = computeOffset(baseWriteCount);
+            disk.write(offset, content.generateBase(offset, workload.writeBytes()));
+        }
+    }
+
     void writeUntilStopped(NbdClient disk, CountDownLatch stopSignal) throws IOException {
         long intervalNanos = Math.round(workload.writeBytes() * 1e9 / workload.offeredBytesPerSecond());
         long dueNanos = System.nanoTime() + createRandom(-1).nextLong(intervalNanos + 1);
@@ -42,7 +58,7 @@ final class SequentialWriter {
                 int writeIndex = writeTimes.size();
                 byte[] data = generateData(writeIndex);
                 long sendNanos = System.nanoTime();
-                disk.write((long) writeIndex * data.length, data);
+                disk.write(computeOffset(writeIndex), data);
                 writeTimes.add(TimeWindow.endNow(sendNanos));
                 dueNanos = Math.max(dueNanos + intervalNanos, sendNanos);
             }
@@ -57,10 +73,14 @@ final class SequentialWriter {
         long dataBytes = disk.listDataExtents().stream()
                 .mapToLong(NbdClient.Extent::length)
                 .sum();
-        int writeCount = Math.toIntExact(Math.ceilDiv(dataBytes, workload.writeBytes()));
-        for (int writeIndex = 0; writeIndex < writeCount; writeIndex++) {
-            long offset = (long) writeIndex * workload.writeBytes();
-            if (!Arrays.equals(disk.read(offset, workload.writeBytes()), generateData(writeIndex))) {
+        long storedCount = Math.max(baseWriteCount, Math.ceilDiv(dataBytes, workload.writeBytes()));
+        int writeCount = 0;
+        for (int writeIndex = 0; writeIndex < storedCount; writeIndex++) {
+            long offset = computeOffset(writeIndex);
+            byte[] data = disk.read(offset, workload.writeBytes());
+            if (writeIndex == writeCount && Arrays.equals(data, generateData(writeIndex))) {
+                writeCount++;
+            } else if (writeIndex >= baseWriteCount || !Arrays.equals(data, content.generateBase(offset, data.length))) {
                 throw new IOException("the standby of group=%s holds dataBytes=%d, but differs at offset=%d"
                         .formatted(workload.groupName(), dataBytes, offset));
             }
@@ -85,12 +105,14 @@ final class SequentialWriter {
     }
 
     private byte[] generateData(int writeIndex) {
-        byte[] data = new byte[workload.writeBytes()];
-        createRandom(writeIndex).nextBytes(data);
-        return data;
+        return content.generateChanges(computeOffset(writeIndex), workload.writeBytes());
     }
 
-    private SplittableRandom createRandom(int writeIndex) {
-        return new SplittableRandom(((long) workload.groupName().hashCode() << Integer.SIZE) + writeIndex);
+    private long computeOffset(int writeIndex) {
+        return (long) writeIndex * workload.writeBytes();
+    }
+
+    private SplittableRandom createRandom(int streamIndex) {
+        return new SplittableRandom(((long) workload.groupName().hashCode() << Integer.SIZE) + streamIndex);
     }
 }
