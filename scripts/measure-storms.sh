@@ -21,6 +21,7 @@ declare -A options_by_case=(
   [pages_10gbit]="$groups --data database --survivor-bytes 7GB --link-rate 10gbit --write-sizes 16KiB,64KiB,512KiB --no-split-mirroring"
   [servers_2gbit]="$groups $servers --survivor-bytes 3GB --link-rate 2gbit"
   [servers_10gbit]="$groups $servers --survivor-bytes 7GB --link-rate 10gbit"
+  [lone_database]="--groups 1 --loser-bytes 1MB --data sqlite --survivor-bytes 200MB --link-rate 100mbit"
   [one_group]="$one_group --survivor-bytes 5GB --link-rate 10gbit"
   [slow_node]="$slow_node 800mbit"
   [slow_node_without_branches]="$slow_node 800mbit --no-split-mirroring"
@@ -46,7 +47,8 @@ for case_name in "${case_names[@]}"; do
     mean: .protection_seconds.mean, last: .protection_seconds.max, heal_to_all: .all_protected_seconds,
     link_limit: .link_limit.last_seconds, link_percent: (100 * .south_to_north_bytes / .link_limit.payload_bytes),
     p99_ms: [.reference_write_latency_seconds.p99, .write_latency_seconds.p99 | values * 1000],
-    estimate_error: .estimate_error_ratio.max, cpu_seconds: [.usage_by_region[].cpu_seconds],
+    estimate_error: .estimate_error_ratio.max, estimate_ranges,
+    cpu_seconds: [.usage_by_region[].cpu_seconds],
     thread_cpu_seconds: (.usage_by_thread_pool | map_values(.cpu_seconds) | to_entries | sort_by(-.value)[:10] | from_entries)
   } | del(.[] | select(. == null or . == [])) | (.. | numbers) |= (. * 100 | round / 100)' "$directory/report.json"
   rm -r "$directory/cluster"

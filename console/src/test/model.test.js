@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { summarizeDetail } from '../main/model/audit-events.js';
 import { isSplit, mergeFleet, mergeGroup } from '../main/model/fleet.js';
-import { formatBytes, formatDuration, formatRepair } from '../main/model/format.js';
+import { formatBytes, formatDuration, formatDurationRange, formatRepair } from '../main/model/format.js';
 import { JOB_LIST_LIMIT, mergeJobLists, mergeJobs } from '../main/model/jobs.js';
 import { createPlanRow, describeWarning, findDecisionAfterTakeover } from '../main/model/plan.js';
 import { buildTimeline, MAX_EVENT_COUNT } from '../main/model/timeline.js';
@@ -308,6 +308,12 @@ test('warns of a survivor that is deleted', () => {
 
   assert.equal(describeWarning(createDecision(true)), 'Deleted in south');
   assert.equal(describeWarning(createDecision(false)), null);
+});
+
+test('formats a range of durations with one value if its ends look equal', () => {
+  assert.equal(formatDurationRange(50, 72), '50 s to 1 min 12 s');
+  assert.equal(formatDurationRange(0.2, 0.4), '< 1 s');
+  assert.equal(formatDurationRange(null, null), 'Unknown');
 });
 
 test('formats a repair with its rate and estimate only while data arrives', () => {

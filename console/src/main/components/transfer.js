@@ -1,5 +1,5 @@
 import { h } from 'preact';
-import { formatBytes, formatCount, formatDuration, formatNumber } from '../model/format.js';
+import { formatBytes, formatCount, formatDurationRange, formatNumber } from '../model/format.js';
 import { Facts, Notice } from './basics.js';
 
 /**
@@ -47,7 +47,7 @@ export function TransferProgress({ progress, state }) {
           ...(cutCount === 0 && {
             Rate: `${formatBytes(progress.bytes_per_second)}/s`,
             'Link use': `${Math.round(progress.link_utilization * 100)}%`,
-            'Time left': formatDuration(progress.remaining_seconds),
+            'Time left': formatDurationRange(progress.min_remaining_seconds, progress.max_remaining_seconds),
           }),
         },
       }),

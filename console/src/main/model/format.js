@@ -65,6 +65,11 @@ export function formatDivergence(status) {
   return formatBytes(status.diverged_data_bytes) + (zeroedBytes > 0 ? ` + ${formatBytes(zeroedBytes)} zeroed` : '');
 }
 
+/** @param {number | null} minSeconds @param {number | null} maxSeconds */
+export function formatDurationRange(minSeconds, maxSeconds) {
+  return [...new Set([minSeconds, maxSeconds].map(formatDuration))].join(' to ');
+}
+
 /** @param {string[]} names */
 export function abbreviateNames(names, maxCount = 5) {
   const shownNames = names.slice(0, maxCount).join(', ');

@@ -1,4 +1,5 @@
 package dev.custody.api;
+import dev.custody.mirror.link.CompletionRange;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
@@ -64,16 +65,16 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                 .toList();
         int completedCount = known.size()
                 - (int) groups.stream().filter(group -> !group.complete()).count();
-        long linkBytesPerSecond = sumBytes(groups, ResyncProgress::recentLinkBytes) / intervalSeconds;
+        long linkBytesPerSecond = sumBytes(groups, group -> group.arrivals().recentLinkBytes()) / intervalSeconds;
         long ceilingBytesPerSecond = groups.stream()
                 .mapToLong(ResyncProgress::ceilingBytesPerSecond)
                 .max()
                 .orElse(1);
-        Double remainingSeconds = completedCount > 0
+        CompletionRange range = completedCount > 0
                         && completedCount == outcomes.size()
                         && groups.stream().noneMatch(ResyncTransfers::needsDelta)
-                ? Double.valueOf(0)
-                : estimateSeconds(groups, intervalSeconds, readMonotonicMillis() - startMillis);
+                ? new CompletionRange(0, 0)
+                : estimateRange(groups, intervalSeconds, readMonotonicMillis() - startMillis);
         return new JobProgress(
                 job.getRequestId(),
                 job.priorities().jobPriority(),
@@ -87,7 +88,9 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                         .computeTypicalBytesPerSecond(intervalSeconds),
                 linkBytesPerSecond,
                 (double) linkBytesPerSecond / ceilingBytesPerSecond,
-                remainingSeconds,
+                range == null ? null : range.computeLikelySeconds(),
+                range == null ? null : range.minSeconds(),
+                range == null ? null : range.maxSeconds(),
                 job.groups().size() - outcomes.size(),
                 countPeerUnreachable(groups),
                 JobViews.mapByGroupName(job, job.priorities().byGroupIndex()));
@@ -100,15 +103,18 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
     }
 
     /** The replies are up to {@code queryMillis} old, which is seconds if the query waited for an unavailable group. */
-    private static @Nullable Double estimateSeconds(
+    private static @Nullable CompletionRange estimateRange(
             List<ResyncProgress> groups, int intervalSeconds, long queryMillis) {
         if (groups.stream().noneMatch(ResyncTransfers::needsDelta) || countPeerUnreachable(groups) > 0) {
             // The groups that remain have not answered, or cannot proceed.
             return null;
         }
-        Double seconds = CompletionForecast.predictSeconds(
-                groups.stream().map(ResyncTransfers::describeTransfer).toList(), intervalSeconds);
-        return seconds == null ? null : Math.max(0, seconds - queryMillis / 1000.0);
+        CompletionRange range = CompletionRange.predictRange(
+                groups.stream()
+                        .map(group -> new CompletionRange.Sample(describeTransfer(group), group.arrivals(), !group.complete()))
+                        .toList(),
+                intervalSeconds);
+        return range == null ? null : range.subtractSeconds(queryMillis / 1000.0);
     }
 
     private static boolean needsDelta(ResyncProgress group) {

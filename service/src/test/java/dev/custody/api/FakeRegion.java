@@ -1,4 +1,5 @@
 package dev.custody.api;
+import dev.custody.mirror.link.Arrivals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -178,7 +179,7 @@ final class FakeRegion implements Region, GroupClient {
             when change.attempt().dryRun() && group.copyDemand != null ->
                 new GroupReply.Command(new CommandResult(Outcome.DONE, null, "", 1, null, null), group.copyDemand);
             case GroupRequest.GetResyncProgress _ ->
-                new GroupReply.ResyncProgress(true, false, 1, 0, RateHistory.EMPTY, 0, 1, group.reprotection);
+                new GroupReply.ResyncProgress(true, false, 1, 0, RateHistory.EMPTY, Arrivals.NONE, 1, group.reprotection);
             case GroupRequest.PrioritizeResync priority -> {
                 changes.add(priority);
                 yield new GroupReply.Acknowledged();

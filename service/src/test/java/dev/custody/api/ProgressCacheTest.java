@@ -1,4 +1,5 @@
 package dev.custody.api;
+import dev.custody.mirror.link.Arrivals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +35,6 @@ class ProgressCacheTest {
 
     private static ResyncProgress createProgress(Long... buckets) {
         return new ResyncProgress(
-                true, false, 100, 10, new RateHistory(List.of(buckets)), 0, 1, Reprotection.RESYNCING);
+                true, false, 100, 10, new RateHistory(List.of(buckets)), Arrivals.NONE, 1, Reprotection.RESYNCING);
     }
 }

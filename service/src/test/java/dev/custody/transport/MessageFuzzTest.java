@@ -1,4 +1,5 @@
 package dev.custody.transport;
+import dev.custody.mirror.link.Arrivals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -185,7 +186,7 @@ final class MessageFuzzTest {
                                 new UUID(1, 2),
                                 1,
                                 new GroupReply.ResyncProgress(
-                                        true, false, 2, 1, new RateHistory(List.of(1L)), 1, 1, Reprotection.RESYNCING)),
+                                        true, false, 2, 1, new RateHistory(List.of(1L)), new Arrivals(2, 1, 2, 1), 1, Reprotection.RESYNCING)),
                         new ReplicationMessage.RepairRequest(id, range, 1),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.ExtentRequest(

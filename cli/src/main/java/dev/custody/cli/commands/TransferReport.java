@@ -1,4 +1,5 @@
 package dev.custody.cli.commands;
+import org.jspecify.annotations.Nullable;
 
 import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
@@ -28,7 +29,7 @@ record TransferReport(Map<String, JobProgress> progressByRegion) {
         output.printResult(new Document(total, progressByRegion), () -> formatText(total));
     }
 
-    /** Returns text such as {@code 1.0 GiB of 4.0 GiB, 45.0 MiB/s, 94% of the link, about 1m8s left}. */
+    /** Returns text such as {@code 1.0 GiB of 4.0 GiB, 45.0 MiB/s, 94% of the link, 57s to 1m22s left}. */
     static String formatSummary(JobProgress progress) {
         if (progress.groupCount() == 0) {
             return "nothing to transfer";
@@ -37,13 +38,18 @@ record TransferReport(Map<String, JobProgress> progressByRegion) {
         if (progress.completedGroupCount() == progress.groupCount()) {
             return bytes;
         }
-        Double seconds = progress.remainingSeconds();
         return "%s, %s/s, %d%% of the link%s"
                 .formatted(
                         bytes,
                         formatBytes(progress.bytesPerSecond()),
                         Math.round(100 * progress.linkUtilization()),
-                        seconds == null ? "" : ", about " + Formats.formatDuration(seconds) + " left");
+                        formatRemainingTime(progress.minRemainingSeconds(), progress.maxRemainingSeconds()));
+    }
+
+    private static String formatRemainingTime(@Nullable Double minSeconds, @Nullable Double maxSeconds) {
+        return minSeconds == null || maxSeconds == null
+                ? ""
+                : ", %s to %s left".formatted(Formats.formatDuration(minSeconds), Formats.formatDuration(maxSeconds));
     }
 
     private String formatText(JobProgress total) {

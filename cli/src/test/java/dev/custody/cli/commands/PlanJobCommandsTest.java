@@ -142,8 +142,10 @@ class PlanJobCommandsTest {
 
         assertThat(progress.required("total_bytes").asLong()).isEqualTo(200);
         assertThat(progress.required("remaining_seconds").asDouble()).isEqualTo(9.0);
+        assertThat(progress.required("max_remaining_seconds").asDouble()).isEqualTo(18.0);
         assertThat(progress.requiredAt("/regions/south/remaining_seconds").asDouble())
                 .isEqualTo(4.0);
+        assertThat(cluster.runCommand("job progress", REQUEST_ID).stdout()).contains("2.0s to 8.0s left");
     }
 
     @Test
@@ -198,6 +200,8 @@ class PlanJobCommandsTest {
                 0,
                 0,
                 remainingSeconds,
+remainingSeconds == null ? null : remainingSeconds / 2,
+remainingSeconds == null ? null : remainingSeconds * 2,
                 1 - groupCount,
                 0,
                 Map.of());

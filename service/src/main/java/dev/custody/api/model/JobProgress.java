@@ -1,4 +1,5 @@
 package dev.custody.api.model;
+import java.util.function.Function;
 
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param totalBytes uncompressed; an upper bound for a group whose delta is not complete
  * @param linkBytesPerSecond after compression
  * @param linkUtilization that rate as a fraction of the configured link rate
- * @param remainingSeconds null while nothing arrives, and if no group has a transfer
+ * @param remainingSeconds the likely time within the range from {@code minRemainingSeconds} to {@code maxRemainingSeconds}.
+ *     All three are null without a steady rate, and if no group has a transfer
  * @param excludedGroupCount the job's groups that have no transfer, because they ended without standing down
  * @param peerUnreachableGroupCount the unprotected groups that cannot reach the survivor
  * @param priorityByGroup the groups that have a priority of their own within the job
@@ -32,6 +34,8 @@ public record JobProgress(
         long linkBytesPerSecond,
         double linkUtilization,
         @Nullable Double remainingSeconds,
+        @Nullable Double minRemainingSeconds,
+        @Nullable Double maxRemainingSeconds,
         int excludedGroupCount,
         int peerUnreachableGroupCount,
         Map<String, Integer> priorityByGroup) {
@@ -54,18 +58,20 @@ public record JobProgress(
                 bytesPerSecond + other.bytesPerSecond,
                 linkBytesPerSecond + other.linkBytesPerSecond,
                 Math.max(linkUtilization, other.linkUtilization),
-                findLongerTime(other),
+                findLongerTime(other, JobProgress::remainingSeconds),
+findLongerTime(other, JobProgress::minRemainingSeconds),
+findLongerTime(other, JobProgress::maxRemainingSeconds),
                 excludedGroupCount + other.excludedGroupCount,
                 peerUnreachableGroupCount + other.peerUnreachableGroupCount,
                 priorities);
     }
 
-    private @Nullable Double findLongerTime(JobProgress other) {
+    private @Nullable Double findLongerTime(JobProgress other, Function<JobProgress, @Nullable Double> getSeconds) {
+        Double seconds = getSeconds.apply(this);
+        Double otherSeconds = getSeconds.apply(other);
         if (groupCount == 0 || other.groupCount == 0) {
-            return groupCount == 0 ? other.remainingSeconds : remainingSeconds;
+            return groupCount == 0 ? otherSeconds : seconds;
         }
-        return remainingSeconds == null || other.remainingSeconds == null
-                ? null
-                : Double.valueOf(Math.max(remainingSeconds, other.remainingSeconds));
+        return seconds == null || otherSeconds == null ? null : Double.valueOf(Math.max(seconds, otherSeconds));
     }
 }

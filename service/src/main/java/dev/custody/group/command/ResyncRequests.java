@@ -1,4 +1,5 @@
 package dev.custody.group.command;
+import dev.custody.mirror.link.Arrivals;
 
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.delta.TransferScheduler;
@@ -92,7 +93,7 @@ public final class ResyncRequests {
                     mirror.getPeerUnmirroredBytes(request.isReseed(), 0),
                     0,
                     RateHistory.EMPTY,
-                    0,
+                    Arrivals.NONE,
                     ceilingBytesPerSecond,
                     computeReprotection(request.requestId()));
         }
@@ -106,7 +107,7 @@ public final class ResyncRequests {
                 isComplete ? receivedBytes : Math.max(receivedBytes, expectedBytes),
                 receivedBytes,
                 computeHistory(request.requestId()),
-                mirror.getReceiver().countResyncLinkBytes(request.intervalMillis()),
+                mirror.getReceiver().describeArrivals(request.intervalMillis()),
                 ceilingBytesPerSecond,
                 computeReprotection(request.requestId()),
                 request.includesBacklog() && isAwaitingProtection(request.requestId())

@@ -48,6 +48,9 @@ final class ChunkReceiver {
         /** Returns the layer with the delta's committed chunks, or {@link Layers#EMPTY}. */
         long findStagingLayerId(Delta delta);
 
+        /** {@code chunk} has been decoded, and took {@code linkBytes} on the link. */
+        default void recordArrival(DeltaChunk chunk, int linkBytes) {}
+
         GroupCommand createCommand(DeltaChunk chunk);
 
         /** Tells the sender the committed state, after a chunk that was refused or that completed the transfer. */
@@ -96,12 +99,14 @@ final class ChunkReceiver {
     }
 
     void handleChunk(String peerNode, DeltaChunk chunk) {
+        int linkBytes = chunk.payload().getByteCount();
         sequencer.decompressChunk(
                 chunk,
                 context.getLayers(),
                 target.findBaseLayerId(chunk.delta()),
                 target.findStagingLayerId(chunk.delta()),
                 decompressed -> context.runWhenAdmitted(() -> {
+                    target.recordArrival(decompressed, linkBytes);
                     waitingArrivals.add(new Arrival(peerNode, decompressed));
                     stageChunks();
                 }));

@@ -1,4 +1,5 @@
 package dev.custody.group.delta;
+import dev.custody.mirror.link.Arrivals;
 
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.PointSpace;
@@ -35,7 +36,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     private final ChunkReceiver chunks;
     private final CopyTarget copyTarget;
     private final ChunkReceiver copyChunks;
-    private final RateEstimator resyncLinkBytes = new RateEstimator(GroupRequest.GetResyncProgress.MAX_INTERVAL_MILLIS);
+    private final ArrivalMeter arrivals = new ArrivalMeter();
     private long peerDivergedBytes;
 
     public DeltaReceiver(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, ScanQueue scans) {
@@ -95,8 +96,8 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
                 : context.getLog().getMinExtendedBytes() / 2;
     }
 
-    public long countResyncLinkBytes(long intervalMillis) {
-        return resyncLinkBytes.countRecentBytes(context.getLoop().getMonotonicMillis(), intervalMillis);
+    public Arrivals describeArrivals(long intervalMillis) {
+        return arrivals.describeArrivals(context.getLoop().getMonotonicMillis(), intervalMillis);
     }
 
     public void handleChunk(String peerNode, DeltaChunk chunk) {
@@ -106,8 +107,6 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         }
         if (context.getProposed().getCustody().atFork()) {
             scans.yieldToResync();
-            resyncLinkBytes.addBytes(
-                    context.getLoop().getMonotonicMillis(), chunk.payload().getByteCount());
         }
         chunks.handleChunk(peerNode, chunk);
     }
@@ -126,8 +125,17 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
     }
 
     @Override
+    public void recordArrival(DeltaChunk chunk, int linkBytes) {
+        arrivals.recordChunk(
+                context.getLoop().getMonotonicMillis(),
+                context.getProposed().getCustody(),
+                countDataBytes(chunk),
+                linkBytes);
+    }
+
+    @Override
     public GroupCommand createCommand(DeltaChunk chunk) {
-        long dataBytes = (long) chunk.payload().blocks().getDataBlockCount() * Blocks.BLOCK_BYTES;
+        long dataBytes = countDataBytes(chunk);
         if (!context.getProposed().getCustody().current().isStandby()) {
             return new GroupCommand.StageBranchChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed());
         }
@@ -181,6 +189,10 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
                 || (freesSpace
                         && reserveLock.tryAcquireLock()
                         && context.getLog().getMinExtendedBytes() > 0);
+    }
+
+    private static long countDataBytes(DeltaChunk chunk) {
+        return (long) chunk.payload().blocks().getDataBlockCount() * Blocks.BLOCK_BYTES;
     }
 
     private boolean allowsSender(GroupState state, Delta delta, boolean needsSpace) {

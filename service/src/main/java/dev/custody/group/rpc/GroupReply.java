@@ -1,4 +1,5 @@
 package dev.custody.group.rpc;
+import dev.custody.mirror.link.Arrivals;
 
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
@@ -186,7 +187,7 @@ public sealed interface GroupReply {
     record Acknowledged() implements GroupReply {}
 
     /**
-     * The delta of one resync. Only {@code recentLinkBytes} counts bytes after compression.
+     * The delta of one resync.
      *
      * @param begun whether the request is the group's latest resync; if not, {@code totalBytes} is that of a future one
      * @param reprotection meaningful only once the request has stood the group down
@@ -200,7 +201,7 @@ public sealed interface GroupReply {
             @Wire(3) long totalBytes,
             @Wire(4) long receivedBytes,
             @Wire(5) RateHistory dataHistory,
-            @Wire(6) long recentLinkBytes,
+            @Wire(12) Arrivals arrivals,
             @Wire(7) long ceilingBytesPerSecond,
             @Wire(9) Reprotection reprotection,
             @Wire(10) @Nullable DeltaBacklog backlog,
@@ -213,7 +214,7 @@ public sealed interface GroupReply {
                 long totalBytes,
                 long receivedBytes,
                 RateHistory dataHistory,
-                long recentLinkBytes,
+                Arrivals arrivals,
                 long ceilingBytesPerSecond,
                 Reprotection reprotection) {
             this(
@@ -222,7 +223,7 @@ public sealed interface GroupReply {
                     totalBytes,
                     receivedBytes,
                     dataHistory,
-                    recentLinkBytes,
+                    arrivals,
                     ceilingBytesPerSecond,
                     reprotection,
                     null,
@@ -237,7 +238,7 @@ public sealed interface GroupReply {
                     totalBytes,
                     receivedBytes,
                     dataHistory.addSilence(elapsedMillis),
-                    recentLinkBytes,
+                    arrivals,
                     ceilingBytesPerSecond,
                     reprotection,
                     backlog,

@@ -32,6 +32,7 @@ public final class FlowScheduler {
     private LinkStatus status;
     private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
     private long deliveredBytes;
+    private long deliveredByteMillis;
     private @Nullable Long minLatencyMillis;
     private @Nullable Long minChunkLatencyMillis;
     private long reportSequence;
@@ -95,6 +96,7 @@ public final class FlowScheduler {
                     minChunkLatencyMillis == null ? latencyMillis : Math.min(minChunkLatencyMillis, latencyMillis);
         }
         deliveredBytes += byteCount;
+        deliveredByteMillis += byteCount * latencyMillis;
         handleFlowChange();
     }
 
@@ -148,7 +150,8 @@ public final class FlowScheduler {
                         .filter(rate -> rate > 0)
                         .toList(),
                 meter.listLoads(flows, nowMillis),
-                minChunkLatencyMillis);
+                minChunkLatencyMillis,
+ deliveredByteMillis);
         minLatencyMillis = null;
         minChunkLatencyMillis = null;
         regionNetwork.send(coordinator.chooseCoordinator(nowMillis), report);

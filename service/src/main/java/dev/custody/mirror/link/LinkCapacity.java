@@ -31,6 +31,7 @@ final class LinkCapacity {
     private final LinkDelay delay = new LinkDelay();
     private final ChunkLatency chunkLatency = new ChunkLatency();
     private final RateEstimator recentDeliveries = new RateEstimator(1000);
+    private final RateEstimator windowByteMillis = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final TokenBucket bucket;
     private long ceilingBytesPerSecond;
     private long minWindowBytes = MIN_WINDOW_BYTES;
@@ -50,7 +51,8 @@ final class LinkCapacity {
         minWindowBytes = Math.max(MIN_WINDOW_BYTES, nodeCount * MIN_WINDOW_BYTES_PER_NODE);
     }
 
-    void recordDelivery(long nowMillis, long byteCount) {
+    void recordDelivery(long nowMillis, long byteCount, long byteMillis) {
+        windowByteMillis.addBytes(nowMillis, byteMillis);
         windowDeliveries.addBytes(nowMillis, byteCount);
         recentDeliveries.addBytes(nowMillis, byteCount);
     }
@@ -88,13 +90,19 @@ final class LinkCapacity {
         return Math.clamp((long) windowBytes / CHUNKS_PER_WINDOW, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     }
 
-    /** Refused credit alone is no saturation, because credit that slow shards hold also fills the window. */
+    /**
+     * Refused credit alone is no saturation, because credit that slow encoders and decoders hold also fills the window.
+     * The lowest latency misses a queue that small chunks bypass, or that the minimum window keeps standing; the mean shows both.
+     */
     LinkStatus describeLink(boolean hasRefusedCredit) {
         boolean isNearCeiling =
                 windowDeliveries.getBytesPerSecond(updateMillis) >= ceilingBytesPerSecond * SATURATED_FRACTION;
+        long meanLatencyMillis =
+                windowByteMillis.getBytes(updateMillis) / Math.max(1, windowDeliveries.getBytes(updateMillis));
+        boolean hasLongQueue = meanLatencyMillis >= LinkDelay.MAX_WINDOW_MILLIS;
         return new LinkStatus(
                 recentDeliveries.getBytesPerSecond(updateMillis),
-                delay.hasQueue() || (hasRefusedCredit && isNearCeiling),
+                delay.hasQueue() || (hasRefusedCredit && (isNearCeiling || hasLongQueue)),
                 delay.getDelayMillis(),
                 chunkLatency.getMinMillis());
     }

@@ -21,6 +21,7 @@ public sealed interface LinkMessage extends Message {
      *
      * @param minLatencyMillis of the receipts since the previous report; null if there was none
      * @param minChunkLatencyMillis the same, among the large chunks
+     * @param deliveredByteMillis the sum of each delivered chunk's bytes times its latency. It can wrap around
      * @param nodeLimitedRates the positive values of {@link Flow#getNodeLimitedBytesPerSecond}
      */
     @Wire(13)
@@ -32,7 +33,8 @@ public sealed interface LinkMessage extends Message {
             @Wire(5) @Nullable Long minLatencyMillis,
             @Wire(6) List<Long> nodeLimitedRates,
             @Wire(7) List<ResourceLoad> loads,
-            @Wire(8) @Nullable Long minChunkLatencyMillis)
+            @Wire(8) @Nullable Long minChunkLatencyMillis,
+            @Wire(9) long deliveredByteMillis)
             implements LinkMessage {
         public DemandReport {
             demands = copyPerClass(demands);

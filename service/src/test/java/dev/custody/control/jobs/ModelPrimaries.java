@@ -1,4 +1,5 @@
 package dev.custody.control.jobs;
+import dev.custody.mirror.link.Arrivals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,7 +147,7 @@ final class ModelPrimaries implements GroupClient {
                         RequestRates.NONE,
                         List.of());
             case GroupRequest.GetResyncProgress _ ->
-                new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, 0, 1, Reprotection.PROTECTED);
+                new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, Arrivals.NONE, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);
             case GroupRequest.AbortAttempt abort -> {
                 primary.abortedAttempt = Math.max(primary.abortedAttempt, abort.attemptNumber());

@@ -59,7 +59,8 @@ final class CoordinatorBenchmark {
                         80L,
                         List.of(),
                         listLoads(index, nodeCount),
-                        80L);
+                        80L,
+0);
                 var shardId =
                         new CreditAllocator.ShardId(new NodeId("node" + index / Shards.COUNT, 1), index % Shards.COUNT);
                 deliveries.add(() -> allocator.handleReport(

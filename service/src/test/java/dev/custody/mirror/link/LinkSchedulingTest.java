@@ -56,6 +56,30 @@ class LinkSchedulingTest {
                 .isLessThan(10_000);
     }
 
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        # source in MB/s, whether small chunks bypass the queue, expected
+        100, false, true
+        100, true,  true
+        1,   false, false
+        """)
+    void reportsSaturationOfSlowLink(long sourceMegabytes, boolean hasBypass, boolean expected) {
+        var region = new ModelRegion(3, 1250 * MB, 4 * MB);
+        ModelFlow flow = region.startFlow(0, ENDLESS_BYTES, RESYNC);
+        flow.sourceBytesPerSecond = sourceMegabytes * MB;
+        List<Boolean> samples = new ArrayList<>();
+
+        for (int sampleIndex = 0; sampleIndex < 200; sampleIndex++) {
+            if (hasBypass) {
+                flow.recordSmallDelivery();
+            }
+            region.scheduler.runFor(Duration.ofMillis(100));
+            samples.add(flow.getLinkStatus().saturated());
+        }
+
+        assertThat(samples.subList(20, samples.size())).containsOnly(expected);
+    }
+
     @Test
     void startsLargestFlowEarlyIfItCannotFillLink() {
         var region = new ModelRegion(3, 10 * RATE, 10 * RATE);

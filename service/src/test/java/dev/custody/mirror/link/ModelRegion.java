@@ -121,6 +121,15 @@ final class ModelRegion {
                     List.of(sourceName));
         }
 
+        LinkStatus getLinkStatus() {
+            return shard.getLinkStatus();
+        }
+
+        /** Reports the receipt of an empty chunk that has not waited in the link's queue. */
+        void recordSmallDelivery() {
+            loop.execute(() -> shard.recordDelivery(0, ROUND_TRIP_MICROS / 1000));
+        }
+
         boolean isDelivered() {
             return deliveredBytes == totalBytes;
         }

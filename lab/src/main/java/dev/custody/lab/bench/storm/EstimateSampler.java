@@ -20,11 +20,10 @@ final class EstimateSampler implements Closeable {
     record Progress(
             long totalBytes,
             long transferredBytes,
-            @Nullable Double remainingSeconds) {}
+            @Nullable Double remainingSeconds, @Nullable Double minRemainingSeconds, @Nullable Double maxRemainingSeconds) {}
 
-    /** {@code region} holds the job. {@code remainingSeconds} is null if the job gave no estimate. */
-    record Estimate(
-            String region, long answerNanos, @Nullable Double remainingSeconds) {}
+    /** {@code region} holds the job. The times are null if it gave no estimate, and a build before 0.4.0 gives no range. */
+    record Estimate(String region, long answerNanos, Progress progress) {}
 
     private final Queue<Estimate> estimates = new ConcurrentLinkedQueue<>();
     private final Future<?> sampling;
@@ -57,7 +56,7 @@ final class EstimateSampler implements Closeable {
             if (progress != null
                     && progress.transferredBytes() > 0
                     && 5 * progress.transferredBytes() >= progress.totalBytes()) {
-                estimates.add(new Estimate(region, StormClock.readNanos(), progress.remainingSeconds()));
+                estimates.add(new Estimate(region, StormClock.readNanos(), progress));
             }
         }
     }

@@ -38,6 +38,7 @@ record StormScore(
         BusiestNodes busiestNodes,
         @Nullable Unsplit unsplit,
         @Nullable Distribution estimateErrorRatio,
+        @Nullable EstimateRanges estimateRanges,
         long ongoingWriteBytes,
         @Nullable Distribution writeLatencySeconds,
         @Nullable List<Double> maxWriteLatencyBySecond,
@@ -47,9 +48,6 @@ record StormScore(
         RecoveryAudit audit,
         @JsonUnwrapped MachineMeter.@Nullable Readings machine) {
     static final Duration LATENCY_WINDOW = Duration.ofSeconds(10);
-
-    /** Closer to the end, the sampling error alone would be a large part of the remaining time. */
-    private static final double MIN_ESTIMATED_SECONDS = 5;
 
     /** The last fence lies between the two times, as NBD clients of the losing sides saw it. */
     record Fencing(double lastAcceptedSeconds, double lastRefusedSeconds) {}
@@ -73,6 +71,7 @@ record StormScore(
         Distribution writeLatency = summarizeIfPresent(record.servers()
                 .streamLatencySeconds(resync.commandNanos(), resync.endNanos())
                 .toArray());
+        List<EstimateRanges.Comparison> comparisons = EstimateRanges.listComparisons(groups, resync);
         return new StormScore(
                 toSeconds(resync.endNanos() - resync.healNanos()),
                 toSeconds(resync.commandNanos() - resync.healNanos()),
@@ -89,7 +88,8 @@ record StormScore(
                 demand.computeSharedLimit(),
                 BusiestNodes.findBusiestNodes(resync.placements(), demand::getPayloadBytes),
                 measureUnsplit(StormGroup.listUnsplitGroups(parameters), resync, demand),
-                measureEstimateErrors(groups, resync),
+                EstimateRanges.measureErrors(comparisons),
+EstimateRanges.summarizeRanges(comparisons),
                 demand.countScheduledBytes(groups),
                 writeLatency,
                 writeLatency == null
@@ -141,31 +141,12 @@ record StormScore(
                 demand.countScheduledBytes(groups));
     }
 
-    /** Compares each estimate with the time until its job's last group was protected. A missing one has an error of 1. */
-    private static @Nullable Distribution measureEstimateErrors(List<StormGroup> groups, TimedResync resync) {
-        Map<String, Long> endNanosByRegion = groups.stream()
-                .collect(Collectors.toMap(
-                        StormGroup::getLoserRegion,
-                        group -> resync.getSample(group).protectedNanos(),
-                        Math::max));
-        DoubleStream.Builder errorRatios = DoubleStream.builder();
-        for (EstimateSampler.Estimate estimate : resync.estimates()) {
-            double actualSeconds =
-                    toSeconds(Objects.requireNonNull(endNanosByRegion.get(estimate.region())) - estimate.answerNanos());
-            if (actualSeconds >= MIN_ESTIMATED_SECONDS) {
-                errorRatios.add(
-                        Math.abs(Objects.requireNonNullElse(estimate.remainingSeconds(), 0.0) / actualSeconds - 1));
-            }
-        }
-        return summarizeIfPresent(errorRatios.build().toArray());
-    }
-
     private static Distribution summarizeProtection(List<Sample> samples, long startNanos) {
         return Distribution.summarizeValues(
                 samples.stream().mapToDouble(sample -> toSeconds(sample.protectedNanos() - startNanos)));
     }
 
-    private static @Nullable Distribution summarizeIfPresent(double[] values) {
+    static @Nullable Distribution summarizeIfPresent(double[] values) {
         return values.length == 0 ? null : Distribution.summarizeValues(Arrays.stream(values));
     }
 }

@@ -50,6 +50,7 @@ class OverloadBenchIT {
     @CsvSource(delimiter = '|', textBlock = """
         --heavy=0         | --heavy=0 must be between 1 and 1000
         --load-factor=NaN | --load-factor=NaN must be above 0
+        --data=fleet      | --data must be random, database, postgres or sqlite
         --rpo=1s          | --rpo=1000ms must be between 3s and 24h
         --duration=0s     | --duration=0ms must be between 3s and 24h
         --link-rate=0bit  | must be at least 100kbit

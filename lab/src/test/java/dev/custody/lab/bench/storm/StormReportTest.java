@@ -19,8 +19,9 @@ class StormReportTest {
     private static final long SECOND = 1_000_000_000;
 
     private static final List<EstimateSampler.Estimate> ESTIMATES = List.of(
-            new EstimateSampler.Estimate("north", 102 * SECOND, 10.0),
-            new EstimateSampler.Estimate("north", 109 * SECOND, 3.0));
+            new EstimateSampler.Estimate("north", 102 * SECOND, new EstimateSampler.Progress(2, 1, 10.0, 5.0, 20.0)),
+new EstimateSampler.Estimate("north", 103 * SECOND, new EstimateSampler.Progress(2, 1, null, null, null)),
+            new EstimateSampler.Estimate("north", 109 * SECOND, new EstimateSampler.Progress(2, 1, 3.0, 2.0, 4.0)));
 
     private final WorkloadGenerator generator = StormFixtures.createGenerator(
             "--groups=1", "--write-rate=1MB", "--write-sizes=4KiB", "--written-disks=1", "--loser-write-interval=1s");
@@ -50,6 +51,7 @@ class StormReportTest {
                 .isEqualTo(BLOCK_BYTES
                         * DiskWrite.countDistinctBlocks(
                                 generator.generateWorkload(0).listWritesSinceFork(Side.SURVIVOR, 2)));
+        assertThat(score.estimateRanges()).isEqualTo(new EstimateRanges(2, 1, 1, 4, 1));
         assertThat(score.estimateErrorRatio().max())
                 .as("of the estimate 8 s before the end")
                 .isEqualTo(0.25);
