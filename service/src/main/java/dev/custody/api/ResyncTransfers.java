@@ -1,5 +1,4 @@
 package dev.custody.api;
-import dev.custody.mirror.link.CompletionRange;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
@@ -9,6 +8,7 @@ import dev.custody.control.jobs.Job;
 import dev.custody.group.rpc.GroupReply.ResyncProgress;
 import dev.custody.group.rpc.GroupRequest.GetResyncProgress;
 import dev.custody.mirror.link.CompletionForecast;
+import dev.custody.mirror.link.CompletionRange;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Outcome;
@@ -111,7 +111,8 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
         }
         CompletionRange range = CompletionRange.predictRange(
                 groups.stream()
-                        .map(group -> new CompletionRange.Sample(describeTransfer(group), group.arrivals(), !group.complete()))
+                        .map(group -> new CompletionRange.Sample(
+                                describeTransfer(group), group.arrivals(), !group.complete()))
                         .toList(),
                 intervalSeconds);
         return range == null ? null : range.subtractSeconds(queryMillis / 1000.0);

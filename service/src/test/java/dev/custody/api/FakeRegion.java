@@ -1,5 +1,4 @@
 package dev.custody.api;
-import dev.custody.mirror.link.Arrivals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.link.Arrivals;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;
 import dev.custody.model.ClientEntries;
@@ -179,7 +179,8 @@ final class FakeRegion implements Region, GroupClient {
             when change.attempt().dryRun() && group.copyDemand != null ->
                 new GroupReply.Command(new CommandResult(Outcome.DONE, null, "", 1, null, null), group.copyDemand);
             case GroupRequest.GetResyncProgress _ ->
-                new GroupReply.ResyncProgress(true, false, 1, 0, RateHistory.EMPTY, Arrivals.NONE, 1, group.reprotection);
+                new GroupReply.ResyncProgress(
+                        true, false, 1, 0, RateHistory.EMPTY, Arrivals.NONE, 1, group.reprotection);
             case GroupRequest.PrioritizeResync priority -> {
                 changes.add(priority);
                 yield new GroupReply.Acknowledged();

@@ -1,9 +1,9 @@
 package dev.custody.api;
-import dev.custody.mirror.link.Arrivals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.ResyncProgress;
+import dev.custody.mirror.link.Arrivals;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Reprotection;
 import java.util.List;

@@ -1,5 +1,4 @@
 package dev.custody.transport;
-import dev.custody.mirror.link.Arrivals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.MirrorMessage;
+import dev.custody.mirror.link.Arrivals;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
@@ -186,7 +186,14 @@ final class MessageFuzzTest {
                                 new UUID(1, 2),
                                 1,
                                 new GroupReply.ResyncProgress(
-                                        true, false, 2, 1, new RateHistory(List.of(1L)), new Arrivals(2, 1, 2, 1), 1, Reprotection.RESYNCING)),
+                                        true,
+                                        false,
+                                        2,
+                                        1,
+                                        new RateHistory(List.of(1L)),
+                                        new Arrivals(2, 1, 2, 1),
+                                        1,
+                                        Reprotection.RESYNCING)),
                         new ReplicationMessage.RepairRequest(id, range, 1),
                         new ReplicationMessage.RepairRefusal(id, range),
                         new ReplicationMessage.ExtentRequest(

@@ -1,5 +1,4 @@
 package dev.custody.cli.commands;
-import org.jspecify.annotations.Nullable;
 
 import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The progress of a resync's transfers as the commands print it. {@code progressByRegion} is keyed by the receiving region. */
 record TransferReport(Map<String, JobProgress> progressByRegion) {

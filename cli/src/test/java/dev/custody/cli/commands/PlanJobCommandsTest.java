@@ -145,7 +145,7 @@ class PlanJobCommandsTest {
         assertThat(progress.required("max_remaining_seconds").asDouble()).isEqualTo(18.0);
         assertThat(progress.requiredAt("/regions/south/remaining_seconds").asDouble())
                 .isEqualTo(4.0);
-        assertThat(cluster.runCommand("job progress", REQUEST_ID).stdout()).contains("2.0s to 8.0s left");
+        assertThat(cluster.runCommand("job progress", REQUEST_ID).stdout()).contains("2s to 8s left");
     }
 
     @Test
@@ -200,8 +200,8 @@ class PlanJobCommandsTest {
                 0,
                 0,
                 remainingSeconds,
-remainingSeconds == null ? null : remainingSeconds / 2,
-remainingSeconds == null ? null : remainingSeconds * 2,
+                remainingSeconds == null ? null : remainingSeconds / 2,
+                remainingSeconds == null ? null : remainingSeconds * 2,
                 1 - groupCount,
                 0,
                 Map.of());

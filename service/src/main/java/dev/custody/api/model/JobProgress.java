@@ -1,10 +1,10 @@
 package dev.custody.api.model;
-import java.util.function.Function;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +59,8 @@ public record JobProgress(
                 linkBytesPerSecond + other.linkBytesPerSecond,
                 Math.max(linkUtilization, other.linkUtilization),
                 findLongerTime(other, JobProgress::remainingSeconds),
-findLongerTime(other, JobProgress::minRemainingSeconds),
-findLongerTime(other, JobProgress::maxRemainingSeconds),
+                findLongerTime(other, JobProgress::minRemainingSeconds),
+                findLongerTime(other, JobProgress::maxRemainingSeconds),
                 excludedGroupCount + other.excludedGroupCount,
                 peerUnreachableGroupCount + other.peerUnreachableGroupCount,
                 priorities);

@@ -1,5 +1,4 @@
 package dev.custody.group.command;
-import dev.custody.mirror.link.Arrivals;
 
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.delta.TransferScheduler;
@@ -10,6 +9,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
+import dev.custody.mirror.link.Arrivals;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Reprotection;

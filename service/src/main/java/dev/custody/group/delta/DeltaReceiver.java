@@ -1,12 +1,10 @@
 package dev.custody.group.delta;
-import dev.custody.mirror.link.Arrivals;
 
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.PointSpace;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.StateLimits;
-import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.PeerBranch;
@@ -17,9 +15,9 @@ import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.Staging;
+import dev.custody.mirror.link.Arrivals;
 import dev.custody.model.Blocks;
 import dev.custody.runtime.Failpoint;
-import dev.custody.runtime.flow.RateEstimator;
 import dev.custody.storage.Layers;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.custody.group.rpc;
-import dev.custody.mirror.link.Arrivals;
 
+import dev.custody.mirror.link.Arrivals;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Backup;

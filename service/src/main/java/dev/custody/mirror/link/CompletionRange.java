@@ -42,22 +42,27 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
                 transfers.stream().map(CompletionForecast.Transfer::history).toList());
         long committedBytes = total.countBytes(intervalSeconds);
         int newerSeconds = Math.ceilDiv(intervalSeconds, 2);
-        double newerRateRatio = (double) total.countBytes(newerSeconds) / newerSeconds * intervalSeconds / committedBytes;
+        double newerRateRatio =
+                (double) total.countBytes(newerSeconds) / newerSeconds * intervalSeconds / committedBytes;
         Double seconds = CompletionForecast.predictSeconds(transfers, intervalSeconds);
         if (seconds == null
                 || newerRateRatio == 0
-                || Math.abs(measureQueueChange(samples, intervalSeconds)) > Math.max(MIN_QUEUE_CHANGE_BYTES, MAX_QUEUE_CHANGE_RATIO * committedBytes)) {
+                || Math.abs(measureQueueChange(samples, intervalSeconds))
+                        > Math.max(MIN_QUEUE_CHANGE_BYTES, MAX_QUEUE_CHANGE_RATIO * committedBytes)) {
             return null;
         }
         double meanCost = computeCost(samples, Arrivals::linkBytes, Arrivals::dataBytes, 1);
-        double costShift = meanCost / computeCost(samples, Arrivals::recentLinkBytes, Arrivals::recentDataBytes, meanCost);
+        double costShift =
+                meanCost / computeCost(samples, Arrivals::recentLinkBytes, Arrivals::recentDataBytes, meanCost);
         double costFactor = estimateMaxCostFactor(samples, meanCost);
         double driftFactor = Math.max(newerRateRatio, 1 / newerRateRatio);
         // Costs scale the time only while the link is the limit, which is unknown, so the range includes both cases.
         double errorFactor = FORECAST_ERROR_FACTOR * driftFactor;
         return new CompletionRange(
                 seconds * Math.min(1 / errorFactor, costShift / costFactor / FORECAST_ERROR_FACTOR),
-                seconds * Math.max(errorFactor, costShift * Math.min(costFactor, 1 / meanCost) * FORECAST_ERROR_FACTOR));
+                seconds
+                        * Math.max(
+                                errorFactor, costShift * Math.min(costFactor, 1 / meanCost) * FORECAST_ERROR_FACTOR));
     }
 
     /** Returns the geometric mean, whose worst relative error within the range is the lowest. */
@@ -87,9 +92,9 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
                 })
                 / Math.max(1, sumSamples(samples, sample -> sample.arrivals().dataBytes()));
         double deviation = Math.max(Math.sqrt(variance), MIN_DEVIATION_RATIO * (1 - meanCost));
-        double concentration =
-                Math.sqrt(sumSamples(samples, sample -> Math.pow(sample.transfer().getRemainingBytes(), 2)))
-                        / Math.max(1, sumSamples(samples, sample -> sample.transfer().getRemainingBytes()));
+        double concentration = Math.sqrt(
+                        sumSamples(samples, sample -> Math.pow(sample.transfer().getRemainingBytes(), 2)))
+                / Math.max(1, sumSamples(samples, sample -> sample.transfer().getRemainingBytes()));
         return 1 + DEVIATION_COUNT * deviation * concentration / meanCost;
     }
 

@@ -151,7 +151,7 @@ public final class FlowScheduler {
                         .toList(),
                 meter.listLoads(flows, nowMillis),
                 minChunkLatencyMillis,
- deliveredByteMillis);
+                deliveredByteMillis);
         minLatencyMillis = null;
         minChunkLatencyMillis = null;
         regionNetwork.send(coordinator.chooseCoordinator(nowMillis), report);

@@ -53,7 +53,10 @@ final class ShardAccounts {
         if (newReport.sequence() < report.sequence()) {
             return;
         }
-        capacity.recordDelivery(nowMillis, newReport.deliveredBytes() - report.deliveredBytes(), newReport.deliveredByteMillis() - report.deliveredByteMillis());
+        capacity.recordDelivery(
+                nowMillis,
+                newReport.deliveredBytes() - report.deliveredBytes(),
+                newReport.deliveredByteMillis() - report.deliveredByteMillis());
         Long latencyMillis = newReport.minLatencyMillis();
         if (latencyMillis != null) {
             capacity.recordLatency(nowMillis, latencyMillis);

@@ -1,11 +1,11 @@
 package dev.custody.control.jobs;
-import dev.custody.mirror.link.Arrivals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.link.Arrivals;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CommandResult;
@@ -147,7 +147,8 @@ final class ModelPrimaries implements GroupClient {
                         RequestRates.NONE,
                         List.of());
             case GroupRequest.GetResyncProgress _ ->
-                new GroupReply.ResyncProgress(true, true, 0, 0, RateHistory.EMPTY, Arrivals.NONE, 1, Reprotection.PROTECTED);
+                new GroupReply.ResyncProgress(
+                        true, true, 0, 0, RateHistory.EMPTY, Arrivals.NONE, 1, Reprotection.PROTECTED);
             case GroupRequest.StandDown command -> standDown(primary, command);
             case GroupRequest.AbortAttempt abort -> {
                 primary.abortedAttempt = Math.max(primary.abortedAttempt, abort.attemptNumber());

@@ -95,7 +95,8 @@ class CompletionRangeTest {
         long dataBytes = (long) (linkBytes / cost);
         int bucketCount = INTERVAL_SECONDS * RateHistory.BUCKETS_PER_SECOND;
         return new Sample(
-                new Transfer(remainingBytes, new RateHistory(Collections.nCopies(bucketCount, dataBytes / bucketCount))),
+                new Transfer(
+                        remainingBytes, new RateHistory(Collections.nCopies(bucketCount, dataBytes / bucketCount))),
                 new Arrivals(dataBytes, linkBytes, dataBytes, linkBytes),
                 true);
     }

@@ -1,10 +1,10 @@
 package dev.custody.lab.bench.overload;
-import dev.custody.lab.bench.storm.workload.DataKind;
 
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.UnitConverters.Rate;
 import dev.custody.lab.bench.BenchmarkCluster;
+import dev.custody.lab.bench.storm.workload.DataKind;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.lab.local.ClusterOptions;
 import java.io.IOException;

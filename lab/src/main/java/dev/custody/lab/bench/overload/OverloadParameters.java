@@ -1,8 +1,8 @@
 package dev.custody.lab.bench.overload;
-import dev.custody.lab.bench.storm.workload.DataKind;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 
+import dev.custody.lab.bench.storm.workload.DataKind;
 import dev.custody.lab.link.LinkSettings;
 import dev.custody.model.GroupSpec.RpoPolicy;
 import java.time.Duration;
@@ -85,7 +85,7 @@ record OverloadParameters(
                 .mapToObj(index -> new Workload(
                         "heavy-" + index,
                         RpoPolicy.ENFORCE,
- data,
+                        data,
                         HEAVY_WRITE_BYTES.get(selectSizeIndex(index)),
                         loadFactor * computeLinkBytesPerSecond() * (1 + selectSizeIndex(index)) / totalWeight))
                 .toList();

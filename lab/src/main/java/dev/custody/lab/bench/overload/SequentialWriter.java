@@ -1,11 +1,11 @@
 package dev.custody.lab.bench.overload;
-import java.time.Duration;
-import dev.custody.lab.bench.storm.workload.OverwrittenDisk;
 
 import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.overload.OverloadParameters.Workload;
+import dev.custody.lab.bench.storm.workload.OverwrittenDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -80,7 +80,8 @@ final class SequentialWriter {
             byte[] data = disk.read(offset, workload.writeBytes());
             if (writeIndex == writeCount && Arrays.equals(data, generateData(writeIndex))) {
                 writeCount++;
-            } else if (writeIndex >= baseWriteCount || !Arrays.equals(data, content.generateBase(offset, data.length))) {
+            } else if (writeIndex >= baseWriteCount
+                    || !Arrays.equals(data, content.generateBase(offset, data.length))) {
                 throw new IOException("the standby of group=%s holds dataBytes=%d, but differs at offset=%d"
                         .formatted(workload.groupName(), dataBytes, offset));
             }

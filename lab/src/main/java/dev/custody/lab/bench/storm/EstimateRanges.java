@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param medianWidthRatio of a range's upper end to its lower end
  * @param maxMissRatio the largest factor between the actual time and a range that missed it; 1 if none did
  */
-record EstimateRanges(int sampleCount, int rangeCount, int coveringCount, double medianWidthRatio, double maxMissRatio) {
+record EstimateRanges(
+        int sampleCount, int rangeCount, int coveringCount, double medianWidthRatio, double maxMissRatio) {
     /** Closer to the end, the sampling error alone would be a large part of the remaining time. */
     private static final double MIN_ESTIMATED_SECONDS = 5;
 
@@ -33,8 +34,8 @@ record EstimateRanges(int sampleCount, int rangeCount, int coveringCount, double
         return resync.estimates().stream()
                 .map(estimate -> new Comparison(
                         estimate.progress(),
-                        StormClock.toSeconds(
-                                Objects.requireNonNull(endNanosByRegion.get(estimate.region())) - estimate.answerNanos())))
+                        StormClock.toSeconds(Objects.requireNonNull(endNanosByRegion.get(estimate.region()))
+                                - estimate.answerNanos())))
                 .filter(comparison -> comparison.actualSeconds() >= MIN_ESTIMATED_SECONDS)
                 .toList();
     }

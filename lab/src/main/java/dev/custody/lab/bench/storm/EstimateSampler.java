@@ -20,7 +20,9 @@ final class EstimateSampler implements Closeable {
     record Progress(
             long totalBytes,
             long transferredBytes,
-            @Nullable Double remainingSeconds, @Nullable Double minRemainingSeconds, @Nullable Double maxRemainingSeconds) {}
+            @Nullable Double remainingSeconds,
+            @Nullable Double minRemainingSeconds,
+            @Nullable Double maxRemainingSeconds) {}
 
     /** {@code region} holds the job. The times are null if it gave no estimate, and a build before 0.4.0 gives no range. */
     record Estimate(String region, long answerNanos, Progress progress) {}

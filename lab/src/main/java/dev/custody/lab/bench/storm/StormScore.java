@@ -12,10 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +86,7 @@ record StormScore(
                 BusiestNodes.findBusiestNodes(resync.placements(), demand::getPayloadBytes),
                 measureUnsplit(StormGroup.listUnsplitGroups(parameters), resync, demand),
                 EstimateRanges.measureErrors(comparisons),
-EstimateRanges.summarizeRanges(comparisons),
+                EstimateRanges.summarizeRanges(comparisons),
                 demand.countScheduledBytes(groups),
                 writeLatency,
                 writeLatency == null

@@ -27,7 +27,8 @@ record StormTarget(String name, double measured, double limit, boolean met) {
                     "estimate_max_error_ratio", score.estimateErrorRatio().max(), 0.2));
         }
         if (score.estimateRanges() != null) {
-            targets.add(compareValues("estimate_max_miss_ratio", score.estimateRanges().maxMissRatio(), 1.2));
+            targets.add(compareValues(
+                    "estimate_max_miss_ratio", score.estimateRanges().maxMissRatio(), 1.2));
         }
         // Writes during the resync cross the link too, in an amount that cannot be observed from outside.
         // With survivors in both regions, each direction also carries losers' data.

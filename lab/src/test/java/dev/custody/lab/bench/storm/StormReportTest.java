@@ -20,7 +20,7 @@ class StormReportTest {
 
     private static final List<EstimateSampler.Estimate> ESTIMATES = List.of(
             new EstimateSampler.Estimate("north", 102 * SECOND, new EstimateSampler.Progress(2, 1, 10.0, 5.0, 20.0)),
-new EstimateSampler.Estimate("north", 103 * SECOND, new EstimateSampler.Progress(2, 1, null, null, null)),
+            new EstimateSampler.Estimate("north", 103 * SECOND, new EstimateSampler.Progress(2, 1, null, null, null)),
             new EstimateSampler.Estimate("north", 109 * SECOND, new EstimateSampler.Progress(2, 1, 3.0, 2.0, 4.0)));
 
     private final WorkloadGenerator generator = StormFixtures.createGenerator(
