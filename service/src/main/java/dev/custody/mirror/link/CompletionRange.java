@@ -92,8 +92,8 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
                 })
                 / Math.max(1, sumSamples(samples, sample -> sample.arrivals().dataBytes()));
         double deviation = Math.max(Math.sqrt(variance), MIN_DEVIATION_RATIO * (1 - meanCost));
-        double concentration = Math.sqrt(
-                        sumSamples(samples, sample -> Math.pow(sample.transfer().getRemainingBytes(), 2)))
+        double concentration = Math.sqrt(sumSamples(
+                        samples, sample -> Math.pow((double) sample.transfer().getRemainingBytes(), 2)))
                 / Math.max(1, sumSamples(samples, sample -> sample.transfer().getRemainingBytes()));
         return 1 + DEVIATION_COUNT * deviation * concentration / meanCost;
     }
