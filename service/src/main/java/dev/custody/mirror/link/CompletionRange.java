@@ -15,7 +15,7 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
 
     private static final double DEVIATION_COUNT = 1.5;
 
-    /** A delta's beginning does not predict its end, so a cost deviates by at least this fraction of the mean saving. */
+    /** A delta's beginning does not predict its end, so one group's cost is uncertain by this fraction of its saving. */
     private static final double MIN_DEVIATION_RATIO = 0.25;
 
     /** Beyond this difference between arrivals and commits, the commit rate shows a queue's change and no capacity. */
@@ -91,11 +91,18 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
                     return sample.arrivals().dataBytes() * (cost - meanCost) * (cost - meanCost);
                 })
                 / Math.max(1, sumSamples(samples, sample -> sample.arrivals().dataBytes()));
-        double deviation = Math.max(Math.sqrt(variance), MIN_DEVIATION_RATIO * (1 - meanCost));
-        double concentration = Math.sqrt(sumSamples(
-                        samples, sample -> Math.pow((double) sample.transfer().getRemainingBytes(), 2)))
-                / Math.max(1, sumSamples(samples, sample -> sample.transfer().getRemainingBytes()));
-        return 1 + DEVIATION_COUNT * deviation * concentration / meanCost;
+        double minDeviation = MIN_DEVIATION_RATIO
+                * (1 - meanCost)
+                * computeConcentration(samples, sample -> (double) sample.arrivals().dataBytes());
+        double remainingConcentration =
+                computeConcentration(samples, sample -> (double) sample.transfer().getRemainingBytes());
+        return 1 + DEVIATION_COUNT * Math.max(Math.sqrt(variance), minDeviation) * remainingConcentration / meanCost;
+    }
+
+    /** Returns the deviation of a weighted mean over that of one sample: 1 for one sample, and 0.1 for 100 equal ones. */
+    private static double computeConcentration(List<Sample> samples, ToDoubleFunction<Sample> getWeight) {
+        return Math.sqrt(sumSamples(samples, sample -> Math.pow(getWeight.applyAsDouble(sample), 2)))
+                / Math.max(1, sumSamples(samples, getWeight));
     }
 
     private static double computeCost(
