@@ -98,4 +98,47 @@ those that only refer to it. The own ratio halves the worst error of a mix, and 
 a sample from across each delta, including its repeated checksums.
 
 The prototype converted only while `LinkStatus.saturated` held. That was false in most samples of two of these storms, and in half of a third, although the link was full.
-Presumably the minimum window's standing queue counts as the round trip on so slow a link.
+[Both causes](#a-full-link-that-did-not-count-as-saturated) are now known.
+
+## A range in place of one time
+
+No history predicts a delta's unsent part. In one `fleet` storm the last group had cost 0.47 link bytes a byte for 12 MB, and its other 67 MB, mostly references,
+cost 0.18. So the model changed from one time to a range, with `remaining_seconds` as its geometric mean.
+
+| Option | Verdict |
+|---|---|
+| Encode a sample from across each delta | Not built. It needs a scan of each index to find evenly spaced blocks, and misses references, which halve `replicated` and `patches` |
+| An upper bound that assumes no compression | Not built. It is 4 to 13 times too high for databases, by their ratios |
+| Convert to link bytes while the link is saturated | Not built. The flag in the survivor's reports was up to 15 s old, and is also true behind a slow node |
+| **The range over both cases: the link is the limit, or it is not** | Chosen. It needs no flag |
+
+`CompletionRange` scales the forecast. Each group's primary counts its decoded bytes and their link bytes, from the start of the peer branch. The remainder's cost is
+expected at the job's mean, within 1.5 deviations of the groups' costs, divided by the root of the effective number of remaining groups. A rate that differs between
+the interval and its newer half widens the range too.
+
+The answers of six storms (100 groups, 250 MB, 8 to 80 Mb/s) were recorded and replayed. Each cell has the ranges that held the actual time, and the median ratio of a range's ends.
+
+| Rule | `fleet`, three seeds | `postgres` | `sqlite` | `random` |
+|---|---|---|---|---|
+| The deviation is at least a quarter of the saving | 34 of 35; 3.8 to 4.6 | 8 of 8; 4.2 | 12 of 12; 27.5 | 15 of 15; 1.5 |
+| That minimum only for the upper end | The same | 8; 3.7 | 12; 9.0 | The same |
+| **That minimum shrinks with the number of groups seen** | The same | 8; 3.2 | 12; 5.6 | The same |
+| Also the two errors added in quadrature | 31; 3.1 to 3.4 | 6; 2.8 | 10; 4.6 | The same |
+
+The minimum exists for a lone database, whose edited pages precede its log. The single time's worst error fell from 230, 147, 78, 67 and 113% to 134, 87, 46, 54 and 55%, **which still misses 20%**.
+The ranges are wide because a third of these storms is one group.
+
+Behind a node limited to 100 Mb/s, the forecast was up to 11 times too high, and no widening by rates covered that. The primaries had received about 80 MB that committed at 2 MB/s, and then
+in a burst. (The limiter's short queue caused retransmission timeouts.) The commit rate then says nothing about capacity, so there is no range while arrivals and commits differ by half.
+That also withholds good forecasts: with `postgres` behind 80 Mb/s, arrivals ran far ahead for most of the storm, while the forecast's median error was 14%.
+
+## A full link that did not count as saturated
+
+The flag came from the lowest latency of a receipt. The guess was that the minimum window's queue, 560 ms at 30 Mb/s, gets learned as the round trip. `ModelRegion` confirms that for a
+FIFO link, but excluding that queue from the learning left the flag false in real storms. The emulator queues each connection separately, so small chunks pass at once.
+
+| Also saturated if credit is refused and | `EncodedTransferTest` |
+|---|---|
+| Half of the window is between sending and receipt, by Little's law over 1 s | Three failures. A slow receiver took 36 s, where 18.5 are allowed |
+| The mean latency by bytes is 400 ms, over 1 s | One failure. Presumably the flag outlasts the queue, and everything is encoded again for a slow decoder |
+| **The same over 100 ms** | Passes |

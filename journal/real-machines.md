@@ -217,11 +217,32 @@ This is not fixed, and the run was not repeated, with or without branches.
 - A machine was lost after run 5, with its log of that run. Run 6 used a replacement.
 - Verification took 100 to 205 s, set by the load host with the largest group. It was 77 s on an earlier build; the difference was not examined.
 
-## Open questions for 0.4.0
+## 0.4.0
 
-Neither has been run: 0.4.0 has no result from separate machines.
+### Power loss with payloads before references, on 3 + 3 machines
 
-1. Chunk payloads are now stored on each replica before their reference is logged (86f56b88). Does a resync stay byte-exact when one node of the
-   losing region, and then all, lose power during it and just after `protected`? Killing a process keeps its unsynced writes, so this needs machines.
-2. On 32 + 32 machines, how long do `group apply` of 4,000 groups (67 s in 0.3.0, target 20 s) and a storm of 600 groups and 30 GB take: detection of the split
+Question: chunk payloads are now stored on each replica before their reference is logged (86f56b88). Does a resync stay byte-exact when nodes lose
+power during it and just after `protected`? Killing a process keeps its unsynced writes, so this needs machines.
+
+The nodes ran 5575e578 on 2 vCPUs each, with TLS and 80 ms. Each power loss ended 2 s later, and times count from the heal.
+
+```sh
+custody bench storm --config client.yaml --groups 8 --skew 1 --data KIND --mirrored-bytes 100MB --survivor-bytes 1200MB --loser-bytes 100MB \
+    --write-rate 1MB --loser-write-interval 250ms ...
+```
+
+| `KIND` | Link | Power losses | Last group |
+|---|---|---|---|
+| `random` | 400 Mb/s | A losing node at 7 s, the losing region at 19 s, another losing node at 39 s | 77 s |
+| `postgres` | 120 Mb/s | A losing node at 7 s, the losing region at 19 s, the busiest source at 37 s | 47 s |
+
+Within 2.5 s of the last `protected`, the losing region lost power again. It then took over during a cut. In both runs all 48 disks of survivors, backups
+and standbys matched the model, `group verify` found all six replicas identical, and no node halted. At the region's first loss in the `postgres` run, only the largest group was still in transfer.
+
+### Questions for 32 + 32 machines
+
+1. How long do `group apply` of 4,000 groups (67 s in 0.3.0, target 20 s) and a storm of 600 groups and 30 GB take: detection of the split
    (3.5 s, target 1.5), stand-down (3.2 s, target 1), and the last and mean group (33.5 and 3.9 s)?
+2. With `postgres` data, does the storm end in a third of the link limit? If not, is the limit the replicas' network, their CPU, or the source?
+   On one machine the nodes share their cores and have no network, so it cannot tell.
+3. Does the range of the remaining time hold where nodes of unequal speed are the limit?

@@ -93,9 +93,10 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
                 / Math.max(1, sumSamples(samples, sample -> sample.arrivals().dataBytes()));
         double minDeviation = MIN_DEVIATION_RATIO
                 * (1 - meanCost)
-                * computeConcentration(samples, sample -> (double) sample.arrivals().dataBytes());
-        double remainingConcentration =
-                computeConcentration(samples, sample -> (double) sample.transfer().getRemainingBytes());
+                * computeConcentration(
+                        samples, sample -> (double) sample.arrivals().dataBytes());
+        double remainingConcentration = computeConcentration(
+                samples, sample -> (double) sample.transfer().getRemainingBytes());
         return 1 + DEVIATION_COUNT * Math.max(Math.sqrt(variance), minDeviation) * remainingConcentration / meanCost;
     }
 
