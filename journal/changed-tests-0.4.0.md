@@ -91,7 +91,7 @@ No seed, seed count or Spin model changed. No restored test found a bug in the p
 | Test | Change | Repair and result |
 |---|---|---|
 | `PartialLinkFaultTest.holdsWritesAfterTheStandbySlowlyReplacesItsPrimaryUnderLoad` | It lost its load, a transform that set the backlog flag of each batch, together with that flag | A second case gives the followers' stores a real backlog. That starts after the first delta, which a backlogged follower now delays by design. A report that omits such followers **still passed**, so the case also checks the reports, and now catches that |
-| `BulkPayloadTest`, shared payloads (86f56b88) | Two checks were gone: followers that get the payload later than the primary, and the consequence of a lost one | A late payload is fetched once by each follower. A follower that missed one stays an entry node, and an entry node that lost one is avoided for exactly the fallback period |
+| `BulkPayloadTest`, shared payloads (86f56b88) | Two checks were gone: followers that get the payload later than the primary, and the consequence of a lost one | A late payload is fetched once by each follower. A follower that missed one stays an entry node, and an entry node that lost one is avoided until the fallback ends |
 | Planted bugs `lost-payload-never-times-out`, `queued-payload-counts-as-lost` | The ports were coarser: one removed the fetcher's whole periodic step, and the other also replaced its timeout | They now remove only the timeout, and only the progress condition. **`BulkPayloadTest` missed both,** although a comment claimed a queue longer than the timeout. Two new cases catch them |
 | `CatchUpWindowTest` | Deleted with its case for a delay that a sync causes | `IntakeCreditTest.keepsThePathFullBehindSlowSyncs` covers the credit. No test covers the follower's early acknowledgement during a catch-up |
 | `QueuedWritesTest.sendsWaitingWritesTogetherAndAppliesThemInOrder` (826a6dc8) | It read index -1 when the last write sent was write 1. That state now counts towards the limit of 200 ms, which is no weaker | **Write 1 is resent, rightly.** The test drops replication for 4.2 s, so a follower takes over when that ends. The old primary refuses its 32 writes, and each is sent once to the new one, write 1 a millisecond before write 2. The test now allows a resend only after a change of term, once and in order |
