@@ -109,7 +109,7 @@ cost 0.18. So the model changed from one time to a range, with `remaining_second
 |---|---|
 | Encode a sample from across each delta | Not built. It needs a scan of each index to find evenly spaced blocks, and misses references, which halve `replicated` and `patches` |
 | An upper bound that assumes no compression | Not built. It is 4 to 13 times too high for databases, by their ratios |
-| Convert to link bytes while the link is saturated | Not built. The flag in the survivor's reports was up to 15 s old, and is also true behind a slow node |
+| Convert to link bytes while the link is saturated | Not built. The flag in the survivor's reports can be 15 s old, and is also true behind a slow node |
 | **The range over both cases: the link is the limit, or it is not** | Chosen. It needs no flag |
 
 `CompletionRange` scales the forecast. Each group's primary counts its decoded bytes and their link bytes, from the start of the peer branch. The remainder's cost is
@@ -128,6 +128,8 @@ The answers of six storms (100 groups, 250 MB, 8 to 80 Mb/s) were recorded and r
 The minimum exists for a lone database, whose edited pages precede its log. The single time's worst error fell from 230, 147, 78, 67 and 113% to 134, 87, 46, 54 and 55%, **which still misses 20%**.
 The ranges are wide because a third of these storms is one group.
 
+New seeds did worse, as docs/reference/performance.md shows: 97 of 112 ranges held. With the first rule, four other storms had 58 of 61, and one of them, `fleet` with writers, missed by 1.58 times.
+
 Behind a node limited to 100 Mb/s, the forecast was up to 11 times too high, and no widening by rates covered that. The primaries had received about 80 MB that committed at 2 MB/s, and then
 in a burst. (The limiter's short queue caused retransmission timeouts.) The commit rate then says nothing about capacity, so there is no range while arrivals and commits differ by half.
 That also withholds good forecasts: with `postgres` behind 80 Mb/s, arrivals ran far ahead for most of the storm, while the forecast's median error was 14%.
@@ -135,7 +137,8 @@ That also withholds good forecasts: with `postgres` behind 80 Mb/s, arrivals ran
 ## A full link that did not count as saturated
 
 The flag came from the lowest latency of a receipt. The guess was that the minimum window's queue, 560 ms at 30 Mb/s, gets learned as the round trip. `ModelRegion` confirms that for a
-FIFO link, but excluding that queue from the learning left the flag false in real storms. The emulator queues each connection separately, so small chunks pass at once.
+FIFO link, but excluding that queue from the learning left the flag false in most reports of real storms. We infer that small chunks pass the emulator's queues, one for each connection, at once.
+The new rule was checked in the model only, with and without such chunks.
 
 | Also saturated if credit is refused and | `EncodedTransferTest` |
 |---|---|
