@@ -4,6 +4,9 @@
 settings:
   link_rate: 10gbit
 
+# Optional: a machine at a third site; see docs/operating/witness.md.
+# witness: {host: 10.3.0.1}
+
 regions:
   north:
     # Optional: three or five nodes in different racks, by default five if there are five. The list cannot change later.

@@ -19,6 +19,19 @@ groups:
             {{- range printf "custody_write_restricted_groups{region=%q,group!='',restriction='held'}" $labels.region
             | query | sortByLabel "group" }} {{ .Labels.group }}{{ end }}`. `custody status` names any others.
 
+      - alert: CustodyWritesIsolated
+        expr: sum by (region) (custody_write_restricted_groups{restriction="isolated"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups in {{ $labels.region }} acknowledge no writes, without a lease from the witness or the standby"
+
+      - alert: CustodyWitnessUnavailable
+        expr: sum by (region, state) (custody_witness_state{state!~"none|leased"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes in {{ $labels.region }} have no lease at the witness ({{ $labels.state }}), and cannot take over automatically"
+
       - alert: CustodyWritesPaced
         expr: sum by (region) (custody_write_restricted_groups{restriction="paced"}) > 0
         for: 5m

@@ -48,6 +48,23 @@ export function EnsembleNotice({ region, ensemble: { members } }) {
   );
 }
 
+/** @param {Pick<Schema<'NodeList'>, 'region' | 'witness'>} props */
+export function WitnessNotice({ region, witness: { state, address, problem } }) {
+  const cause = {
+    none: null,
+    leased: null,
+    awaiting_peer: [
+      'It grants nothing until it has heard the other region. If that is down: ',
+      h('code', null, `custody witness reset --region ${region}`),
+    ],
+    unreachable: `It is unreachable: ${problem}.`,
+    refused: `It refuses: ${problem}.`,
+    no_quorum: 'The region has no ZooKeeper quorum.',
+  }[state];
+  const title = `${region} has no lease at the witness ${address}, and takes over nothing automatically.`;
+  return cause && h(Notice, { tone: 'warning', title }, cause);
+}
+
 /** @param {Pick<Schema<'NodeList'>, 'region' | 'nodes'>} props */
 export function FailingDiskNotices({ region, nodes }) {
   return nodes

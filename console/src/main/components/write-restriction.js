@@ -22,7 +22,24 @@ const SUSPENSION_CAUSES = {
 
 /** @param {{groups: import('../model/fleet.js').Group[]}} props */
 export function WriteRestrictionNotices(props) {
-  return h(Fragment, null, h(RestrictionNotices, props), h(SuspensionNotices, props));
+  return h(Fragment, null, h(IsolationNotice, props), h(RestrictionNotices, props), h(SuspensionNotices, props));
+}
+
+/** @param {{groups: import('../model/fleet.js').Group[]}} props */
+function IsolationNotice({ groups }) {
+  const names = groups
+    .filter(
+      (group) => !group.isStale && [...group.sides.values()].some((side) => side.write_restriction === 'isolated'),
+    )
+    .map((group) => group.name);
+  return (
+    names.length > 0 &&
+    h(
+      Notice,
+      { tone: 'danger', title: `Writes are held without a lease in ${formatCount(names.length, 'group')}.` },
+      `Neither the witness nor the standby grants one: ${abbreviateNames(names)}. A takeover releases them, and accepts a split.`,
+    )
+  );
 }
 
 /** @param {{groups: import('../model/fleet.js').Group[]}} props */

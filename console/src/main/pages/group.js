@@ -207,6 +207,7 @@ function DefinitionCard({ group, spec }) {
           'Automatic takeover': spec.auto_takeover_millis
             ? `After ${formatDuration(spec.auto_takeover_millis / 1000)}`
             : 'Off',
+          'On isolation': spec.on_isolation === 'hold' ? 'Hold writes' : 'Continue',
           Content: `${formatCount(spec.servers.length, 'server')}, ${formatCount(disks.length, 'disk')}, ${formatBytes(sumBy(disks, (disk) => disk.size_bytes))}`,
           Labels: group.labels.length > 0 ? h(Labels, { labels: group.labels }) : NO_VALUE,
         },

@@ -8,6 +8,7 @@ import {
   MissingReplicaNotices,
   InactiveGroupNotices,
   StallNotices,
+  WitnessNotice,
 } from '../components/health.js';
 import { StatusCounts } from '../components/job-status.js';
 import { JobTable } from '../components/job-tables.js';
@@ -34,6 +35,7 @@ export function OverviewPage({ session, fleet }) {
     Page,
     { title: 'Overview', polls: fleet.polls },
     polls.map(({ data, isCurrent }) => isCurrent && data && h(EnsembleNotice, data)),
+    polls.map(({ data, isCurrent }) => isCurrent && data && h(WitnessNotice, data)),
     polls.map(({ data, isCurrent }) => isCurrent && data && h(FailingDiskNotices, data)),
     polls.map(({ data, isCurrent }) => isCurrent && data && h(MissingReplicaNotices, data)),
     h(InactiveGroupNotices, fleet),
@@ -50,7 +52,7 @@ export function OverviewPage({ session, fleet }) {
       'div',
       { class: 'columns' },
       polls.map(({ region, data, isCurrent }) =>
-        h(RegionCard, { region, fleet, nodes: isCurrent ? data?.nodes : undefined }),
+        h(RegionCard, { region, fleet, nodes: isCurrent ? data?.nodes : undefined, witness: data?.witness }),
       ),
     ),
     jobs.map((job) => job.state === 'running' && h(RunningJobCard, { job, polls })),
@@ -159,8 +161,8 @@ function ProtectionChart({ groups }) {
   );
 }
 
-/** @param {{region: string, fleet: Fleet, nodes?: Schema<'NodeList.NodeView'>[]}} props */
-function RegionCard({ region, fleet, nodes }) {
+/** @param {{region: string, fleet: Fleet, nodes?: Schema<'NodeList.NodeView'>[], witness?: Schema<'WitnessStatus'>}} props */
+function RegionCard({ region, fleet, nodes, witness }) {
   if (fleet.polls.some((poll) => poll.region === region && !poll.isCurrent)) {
     return h(
       Card,
@@ -174,13 +176,19 @@ function RegionCard({ region, fleet, nodes }) {
     Card,
     {
       title: region,
-      actions:
-        nodes &&
+      actions: nodes && [
+        witness?.address &&
+          h(
+            Badge,
+            { tone: witness.state === 'leased' ? 'good' : 'warning' },
+            witness.state === 'leased' ? 'Witness reached' : 'No witness lease',
+          ),
         h(
           Badge,
           { tone: liveCount === nodes.length ? 'good' : 'warning' },
           `${liveCount} of ${formatCount(nodes.length, 'node')} up`,
         ),
+      ],
     },
     h(Facts, {
       layout: 'figures',

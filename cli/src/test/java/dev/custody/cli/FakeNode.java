@@ -8,6 +8,7 @@ import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.Readiness;
 import dev.custody.api.model.RegionView;
+import dev.custody.model.WitnessStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -61,6 +62,7 @@ public final class FakeNode implements AutoCloseable {
                         List.of(),
                         "0.4.0",
                         1));
+        setHandler("/v1/witness", _ -> WitnessStatus.NONE);
         setHandler("/v1/change-count", _ -> new ChangeCount(0));
         server.createContext("/", this::serveExchange);
         server.setExecutor(executor);

@@ -85,6 +85,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new RegionRoutes(
                         settings.nodeName(), settings.tls() != null, region, maintenance, finder, calls, monitor)
                 .listRoutes());
+        routes.addAll(new WitnessRoutes(region, calls, monitor).listRoutes());
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new AttachmentRoutes(region, attachments).listRoutes());
         routes.addAll(new ServerRoutes(region, finder, calls).listRoutes());

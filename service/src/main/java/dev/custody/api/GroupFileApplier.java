@@ -148,6 +148,13 @@ final class GroupFileApplier {
         Map<String, ValidGroup> groups = new LinkedHashMap<>();
         for (ValidGroup group : ApiException.validateInput(() -> validator.validateFile(file))) {
             checkHosts(group.spec(), nodeNames);
+            if (group.spec().onIsolation() == GroupSpec.OnIsolation.HOLD
+                    && region.getWitness().address() == null) {
+                throw new ApiException(
+                        ApiError.Code.REFUSED,
+                        "group \"%s\": on_isolation: hold needs a witness, and region %s has none. Next: custody region pair --witness HOST:PORT"
+                                .formatted(group.spec().name(), region.getName()));
+            }
             groups.put(group.spec().name(), group);
         }
         return groups;

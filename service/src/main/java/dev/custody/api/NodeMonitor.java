@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.MissingReplica;
+import dev.custody.model.WitnessStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ public interface NodeMonitor {
 
     /** Asks every ZooKeeper member for its state. It may block. */
     EnsembleHealth probeEnsemble();
+
+    WitnessStatus getWitnessStatus();
 
     /** Returns the groups that lack a copy, sorted by name. It includes drills, and deleted groups, which may hold backups. */
     List<MissingReplica> listMissingReplicas();

@@ -184,6 +184,7 @@ final class RegionRoutes {
                 pair == null ? null : pair.peerRegion(),
                 findControllerName(nodeList.ensemble()),
                 nodeList.ensemble(),
+                nodeList.witness(),
                 nodeList.nodes().size(),
                 (int) nodeList.nodes().stream().filter(NodeList.NodeView::live).count(),
                 pair == null ? region.getIdentity().featureLevel() : pair.featureLevel(),
@@ -300,6 +301,7 @@ final class RegionRoutes {
         return new NodeList(
                 region.getName(),
                 ensemble,
+                monitor.getWitnessStatus(),
                 region.listNodes().stream()
                         .map(node -> describeNode(node, ensemble))
                         .toList(),

@@ -3,11 +3,13 @@ package dev.custody.control;
 import dev.custody.model.Placement;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
+import dev.custody.witness.RegionWitness;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,11 @@ public interface Region {
 
     /** Like {@link #pairWith}, but accepts another region that has the stored peer's name. The old one is then refused. */
     RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, Supplier<@Nullable Integer> checkChange);
+
+    RegionWitness getWitness();
+
+    /** Applies {@code update} atomically, and blocks until that is durable. {@code checkChange} is as in {@link #pairWith}. */
+    void updateWitness(UnaryOperator<RegionWitness> update, Supplier<@Nullable Integer> checkChange);
 
     /** Returns the started ZooKeeper client. Its operations fail after a few retries while there is no quorum. */
     CuratorFramework getCurator();

@@ -9,6 +9,7 @@ import dev.custody.control.Znodes.RegionState;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.WaitingCopy;
+import dev.custody.witness.RegionWitness;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ record RegionCaches(
         ZnodeCache<String> controllerCandidates,
         ZnodeCache<MaintenanceWindow> maintenanceWindows,
         ZnodeCache<Integer> stopOrders,
+        ZnodeCache<RegionWitness> witness,
         ZnodeCache<Placement> placements) {
 
     static RegionCaches createCaches(CuratorFramework curator, Consumer<Throwable> fatalHandler) {
@@ -45,6 +47,7 @@ record RegionCaches(
                 factory.createCache(Znodes.CONTROLLER, (data, _) -> new String(data, UTF_8)),
                 factory.createCache(Znodes.MAINTENANCE, (data, _) -> CBOR.decode(data, MaintenanceWindow.class)),
                 factory.createCache(Znodes.STOP, (_, version) -> version),
+                factory.createCache(Znodes.WITNESS, (data, _) -> CBOR.decode(data, RegionWitness.class)),
                 new ZnodeCache<>(
                         curator,
                         Znodes.GROUPS,
@@ -62,6 +65,7 @@ record RegionCaches(
                 controllerCandidates,
                 maintenanceWindows,
                 stopOrders,
+                witness,
                 placements);
     }
 

@@ -37,6 +37,9 @@ final class Znodes {
     /** Has at most one child, without data. See {@link StopOrder}. */
     static final String STOP = "/stop";
 
+    /** Has at most one child. See {@link ZooKeeperWitnessStore}. */
+    static final String WITNESS = "/witness";
+
     /** Has an ephemeral {@link StorageReport} per running node. It has no cache; see {@link StorageReportReader}. */
     static final String REPORTS = "/reports";
 

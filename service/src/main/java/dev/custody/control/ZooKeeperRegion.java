@@ -12,6 +12,8 @@ import dev.custody.replication.StoredCopy;
 import dev.custody.replication.WaitingCopy;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
+import dev.custody.witness.RegionWitness;
+import dev.custody.witness.WitnessStore;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -26,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.state.ConnectionState;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +42,14 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(5);
     private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_CACHE_AGE = SYNCHRONIZATION_INTERVAL.multipliedBy(2);
+    private static final Duration MAX_QUORUM_SILENCE = Duration.ofSeconds(5);
     private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
     private final String name;
     private final CuratorFramework curator;
     private final RegionCaches caches;
     private final Pairing pairing;
+    private final ZooKeeperWitnessStore witnessStore;
     private final Membership membership;
     private final StorageReporter reporter;
     private final StorageReportReader reportReader;
@@ -76,6 +81,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         curator = StoreClient.createCurator(members);
         caches = RegionCaches.createCaches(curator, fatalHandler);
         pairing = new Pairing(curator, caches);
+        witnessStore = new ZooKeeperWitnessStore(
+                curator, caches.witness(), () -> isConnected() && getCacheAge().compareTo(MAX_QUORUM_SILENCE) < 0);
         NodeRegistration registration = currentRegistration.get();
         reporter = new StorageReporter(curator, registration.capacityBytes());
         reportReader = new StorageReportReader(curator, caches);
@@ -334,6 +341,20 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     public RegionPair replacePeer(
             RegionIdentity peer, boolean issuesOddEpochs, Supplier<@Nullable Integer> checkChange) {
         return pairing.pairWith(peer, issuesOddEpochs, true, checkChange);
+    }
+
+    @Override
+    public RegionWitness getWitness() {
+        return witnessStore.getEntry();
+    }
+
+    @Override
+    public void updateWitness(UnaryOperator<RegionWitness> update, Supplier<@Nullable Integer> checkChange) {
+        witnessStore.updateEntry(update, checkChange);
+    }
+
+    public WitnessStore getWitnessStore() {
+        return witnessStore;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.custody.custody;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param resumedTerm the term in which the sender last resumed from its disks, with no replica running; 0 if it never has
  * @param resumedIndex the end of the log on those disks
  * @param checkedPeerTerm the receiver's {@code resumedTerm} that the sender has checked for a rollback
+ * @param witnessTerms what the sender has logged as a standby; absent in data of releases before 0.4.0
+ * @param checkedSettingsVersion that of the receiver's terms which the sender has logged
  */
 public record PeerRecord(
         @Wire(1) @Stored("logIndex") long logIndex,
@@ -27,12 +30,18 @@ public record PeerRecord(
         @Wire(6) @Stored("epochFloor") long epochFloor,
         @Wire(7) @Stored("resumedTerm") long resumedTerm,
         @Wire(8) @Stored("resumedIndex") long resumedIndex,
-        @Wire(9) @Stored("checkedPeerTerm") long checkedPeerTerm) {
+        @Wire(9) @Stored("checkedPeerTerm") long checkedPeerTerm,
+        @Wire(60) @Stored("witnessTerms") WitnessTerms witnessTerms,
+        @Wire(61) @Stored("checkedSettingsVersion") long checkedSettingsVersion) {
+    public PeerRecord {
+        witnessTerms = Objects.requireNonNullElse(witnessTerms, WitnessTerms.NONE);
+    }
+
     /** How far the peer's log is known to have reached. */
     public record Progress(long resumedTerm, long logIndex) {}
 
     public PeerRecord(long logIndex, CustodyRecord custody, List<UUID> snapshotIds, boolean atFork) {
-        this(logIndex, custody, snapshotIds, atFork, null, 0, 0, 0, 0);
+        this(logIndex, custody, snapshotIds, atFork, null, 0, 0, 0, 0, WitnessTerms.NONE, 0);
     }
 
     /**
@@ -63,7 +72,9 @@ public record PeerRecord(
                                 epochFloor,
                                 resumedTerm,
                                 resumedIndex,
-                                checkedPeerTerm)));
+                                checkedPeerTerm,
+                                witnessTerms,
+                                checkedSettingsVersion)));
     }
 
     /** Returns the newest snapshot that both regions retain, or null if there is none. */

@@ -96,6 +96,19 @@ public record RegionCustody(
                 && peer.snapshotIds().getLast().equals(newestSnapshotId);
     }
 
+    /** Returns whether a takeover from {@code newestSnapshotId} completes a planned failover. */
+    public boolean isFailoverTarget(UUID newestSnapshotId) {
+        return peer != null && peer.custody().failoverOperator() != null && holdsFinalSnapshot(newestSnapshotId);
+    }
+
+    /** Returns whether the peer is a standby with a snapshot of the current epoch. */
+    public boolean isFollowedByPeer() {
+        return peer != null
+                && peer.custody().isStandby()
+                && !peer.atFork()
+                && peer.custody().epoch() >= current.epoch();
+    }
+
     /** A deleted group that was taken over without the peer stays flagged. */
     public RegionCustody create(long epoch, UUID takeoverId) {
         if (current.isActive() && splitBrainRisk) {

@@ -181,6 +181,9 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         markBusy();
         mirror.handleMessage(
                 peerNode, message, question -> backups.answerQuestion(question, peerSteps::answerCopyQuestion));
+        if (message instanceof MirrorMessage.LeaseGrant) {
+            lag.releaseAcknowledgements();
+        }
         resyncs.recordProtection();
     }
 
@@ -419,6 +422,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             uncommittedWrites.handleCommit();
             return;
         }
+        lag.handleStateChange();
         mirror.getSender().dropOutdatedTransfer();
         shard.ticker().requestAdvance(this);
     }

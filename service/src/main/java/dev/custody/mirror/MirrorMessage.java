@@ -56,6 +56,21 @@ public sealed interface MirrorMessage extends Message {
     @Wire(160)
     record QueryReceipt(@Wire(1) UUID groupId) implements MirrorMessage {}
 
+    /** Asks the standby not to take over automatically for a lease's duration. {@code sentMillis} is on the sender's clock. */
+    @Wire(600)
+    record LeaseRequest(
+            @Wire(1) UUID groupId,
+            @Wire(2) long holderId,
+            @Wire(3) long sentMillis) implements MirrorMessage {}
+
+    @Wire(601)
+    record LeaseGrant(@Wire(1) LeaseRequest request) implements MirrorMessage {
+        @Override
+        public UUID groupId() {
+            return request.groupId();
+        }
+    }
+
     /**
      * The changed blocks in {@code [startAddress, endAddress)}. An empty range is a probe, which travels behind the
      * chunk that ends at its address and so reveals whether that was lost.

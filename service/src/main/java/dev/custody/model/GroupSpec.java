@@ -25,12 +25,15 @@ public record GroupSpec(
         @Wire(8) @Stored("splitMirroring") Boolean splitMirroring,
         @Wire(20) @Stored("limits") @Nullable Limits limits,
         @Wire(31) @Stored("recoveryPoints") List<PointSchedule> recoveryPoints,
-        @Wire(500) @Stored("startAfter") List<String> startAfter) {
+        @Wire(500) @Stored("startAfter") List<String> startAfter,
+
+        @Wire(60) @Stored("onIsolation") OnIsolation onIsolation) {
 
     public GroupSpec {
         splitMirroring = Objects.requireNonNullElse(splitMirroring, true);
         recoveryPoints = Objects.requireNonNullElse(recoveryPoints, List.of());
         startAfter = Objects.requireNonNullElse(startAfter, List.of());
+        onIsolation = Objects.requireNonNullElse(onIsolation, OnIsolation.CONTINUE);
     }
 
     public GroupSpec(
@@ -63,7 +66,8 @@ public record GroupSpec(
                 splitMirroring,
                 null,
                 List.of(),
-                List.of());
+                List.of(),
+                OnIsolation.CONTINUE);
     }
 
     /** The requests and bytes per second that all clients together may read and write. Null is unlimited. */
@@ -86,6 +90,17 @@ public record GroupSpec(
         STRICT
     }
 
+    /** What an active region does while it reaches neither its peer nor the witness. */
+    public enum OnIsolation {
+        @Wire(1)
+        @Stored("CONTINUE")
+        CONTINUE,
+        /** It acknowledges no write, so an automatic takeover never makes a second writer. */
+        @Wire(2)
+        @Stored("HOLD")
+        HOLD
+    }
+
     /** The result has no automatic takeover and no dependencies, because it is a clone or a deleted group. */
     public GroupSpec withServers(String newName, List<ServerSpec> newServers) {
         return new GroupSpec(
@@ -99,7 +114,8 @@ public record GroupSpec(
                 splitMirroring,
                 limits,
                 recoveryPoints,
-                List.of());
+                List.of(),
+                OnIsolation.CONTINUE);
     }
 
     public GroupSpec withRecoveryPoints(List<PointSchedule> schedules) {
@@ -114,7 +130,8 @@ public record GroupSpec(
                 splitMirroring,
                 limits,
                 schedules,
-                startAfter);
+                startAfter,
+                onIsolation);
     }
 
     public GroupSpec withStartAfter(List<String> groupNames) {
@@ -129,7 +146,8 @@ public record GroupSpec(
                 splitMirroring,
                 limits,
                 recoveryPoints,
-                groupNames);
+                groupNames,
+                onIsolation);
     }
 
     /** Only a deleted group has no servers. Its log stays, for its backups and for a later group of the same name. */

@@ -51,7 +51,8 @@ public record SpecDifference(
                         var splitMirroring,
                         var limits,
                         var recoveryPoints,
-                        var startAfter))) {
+                        var startAfter,
+                        var onIsolation))) {
             return Map.of();
         }
         Map<String, String> values = new LinkedHashMap<>();
@@ -61,6 +62,9 @@ public record SpecDifference(
         values.put("rpo_policy", rpoPolicy.name().toLowerCase(Locale.ROOT));
         if (autoTakeoverMillis != null) {
             values.put("auto_takeover", Units.formatExactDuration(autoTakeoverMillis));
+        }
+        if (onIsolation != GroupSpec.OnIsolation.CONTINUE) {
+            values.put("on_isolation", onIsolation.name().toLowerCase(Locale.ROOT));
         }
         values.put("split_mirroring", splitMirroring.toString());
         if (limits != null && limits.iops() != null) {

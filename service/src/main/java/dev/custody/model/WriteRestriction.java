@@ -1,6 +1,6 @@
 package dev.custody.model;
 
-/** What holding the recovery point objective currently does to a group's writers, in order of severity. */
+/** What holding the recovery point objective, or {@code on_isolation: hold}, currently does to a group's writers, in order of severity. */
 public enum WriteRestriction {
     @Wire(1)
     NONE,
@@ -9,5 +9,8 @@ public enum WriteRestriction {
     PACED,
     /** No write is acknowledged until the standby has caught up. */
     @Wire(3)
-    HELD
+    HELD,
+    /** No write is acknowledged until the witness or the standby grants a lease. */
+    @Wire(4)
+    ISOLATED
 }

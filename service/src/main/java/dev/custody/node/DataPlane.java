@@ -42,6 +42,8 @@ import dev.custody.storage.log.WriteActivity;
 import dev.custody.transport.Network;
 import dev.custody.transport.RelayingNetwork;
 import dev.custody.transport.Transport;
+import dev.custody.witness.WitnessAgent;
+import dev.custody.witness.process.WitnessConnection;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -136,14 +138,21 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 () -> settings.get().hooks());
     }
 
+    /** The agent shares the first shard's loop, where it sees the link, and {@link #start} starts it. */
+    WitnessAgent createWitnessAgent(ZooKeeperRegion region) {
+        var connection = new WitnessConnection(new Worker("witness", fatalHandler), security.tls());
+        return new WitnessAgent(loops.getLoop(0), region.getWitnessStore(), connection, region::findRegionPair);
+    }
+
     /** Blocks until the shards run and the NBD server listens. {@code region} must be connected. */
-    void start(ZooKeeperRegion region, AuditSink audit) throws IOException {
+    void start(ZooKeeperRegion region, AuditSink audit, WitnessAgent witness) throws IOException {
         List<CompletableFuture<StartedShard>> startups = IntStream.range(0, Shards.COUNT)
                 .mapToObj(index -> {
                     Catalog catalog = region.createCatalog(index, loops.getLoop(index));
                     return stores.get(index)
                             .thenApplyAsync(
-                                    store -> startShard(index, store, catalog, region, audit), loops.getLoop(index));
+                                    store -> startShard(index, store, catalog, region, audit, witness),
+                                    loops.getLoop(index));
                 })
                 .toList();
         List<StartedShard> shards =
@@ -210,7 +219,12 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
     }
 
     private StartedShard startShard(
-            int shardIndex, ShardStore store, Catalog catalog, ZooKeeperRegion region, AuditSink audit) {
+            int shardIndex,
+            ShardStore store,
+            Catalog catalog,
+            ZooKeeperRegion region,
+            AuditSink audit,
+            WitnessAgent witness) {
         EventLoop loop = loops.getLoop(shardIndex);
         RelayingNetwork regionNetwork =
                 NodeMessages.createRelayingNetwork(loop, regionTransport.getNetwork(shardIndex));
@@ -219,7 +233,15 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 loop, regionNetwork, configuration.region(), shardIndex, serverDriver, hostCommands, region::listHosts);
         supervisor.start();
         var context = new ShardContext(
-                loop, regionNetwork, linkNetwork, catalog, supervisor, _ -> this, region::findRegionPair, audit);
+                loop,
+                regionNetwork,
+                linkNetwork,
+                catalog,
+                supervisor,
+                _ -> this,
+                region::findRegionPair,
+                audit,
+                witness);
         var transfers = new TransferScheduler(
                 loop,
                 linkNetwork,
@@ -241,6 +263,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         region.followWaitingCopies(shardIndex, loop, shard.getReplicaManager()::listWaitingCopies);
         if (shardIndex == 0) {
             region.startPeerDirectory(loop, linkNetwork);
+            witness.start(() -> linkNetwork.listNodes().stream().anyMatch(linkNetwork::isReachable));
             region.followReachability(loop, regionNetwork);
         }
         return new StartedShard(

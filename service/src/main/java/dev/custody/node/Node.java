@@ -24,6 +24,7 @@ import dev.custody.node.monitoring.LocalNodeMonitor;
 import dev.custody.node.monitoring.MonitoredNode;
 import dev.custody.security.FileReloader;
 import dev.custody.servers.process.ProcessDriver;
+import dev.custody.witness.WitnessAgent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -103,6 +104,7 @@ public final class Node {
                 () -> createRegistration(configuration, settings.get(), directory),
                 directory::getAvailableBytes,
                 Node::haltProcess);
+        WitnessAgent witness = dataPlane.createWitnessAgent(region);
         JobStore jobStore = new ZooKeeperJobStore(region.getCurator());
         AuditTrail auditTrail = ZooKeeperAuditTrail.start(region.getCurator(), new Worker("audit", Node::haltProcess));
         var monitor = new LocalNodeMonitor(new MonitoredNode(
@@ -113,7 +115,8 @@ public final class Node {
                 ensembleAccess,
                 dataPlane,
                 dataPlane.getInstruments(),
-                security.tls()));
+                security.tls(),
+                witness));
         var apiSettings = new ApiServer.Settings(
                 nodeId.name(),
                 configuration.bindHost(),
@@ -138,7 +141,7 @@ public final class Node {
         directory.bindToRegion(region.getId());
         region.followStopOrders(() -> exitForRegionStop(monitor));
         region.join();
-        dataPlane.start(region, auditTrail);
+        dataPlane.start(region, auditTrail, witness);
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
         JobPruner jobPruner = new JobPruner(region.getCurator(), jobStore);
         region.addControllerListener(jobPruner);

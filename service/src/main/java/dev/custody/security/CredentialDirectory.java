@@ -47,6 +47,10 @@ public record CredentialDirectory(Path path) {
         return path.resolve("nodes", region, nodeName);
     }
 
+    public Path getWitnessDirectory() {
+        return path.resolve("witness");
+    }
+
     public Path getNbdClientDirectory(String clientName) {
         return path.resolve("nbd-clients", clientName);
     }
@@ -72,6 +76,13 @@ public record CredentialDirectory(Path path) {
         for (CredentialRequest request : requests) {
             switch (request) {
                 case CredentialRequest.Node node -> paths.add(issueNodeCertificates(node, expiry));
+                case CredentialRequest.Witness(String host) -> {
+                    issueCertificate(
+                            new Holder(getWitnessDirectory(), Kind.SERVER),
+                            Profile.createProfile("witness", CertificateGrants.WITNESS, List.of(host)),
+                            expiry);
+                    paths.add(getWitnessDirectory());
+                }
                 case CredentialRequest.NbdClient(String name, List<String> groupPatterns) -> {
                     var grants = CertificateGrants.createForNbdClient(groupPatterns);
                     var holder = new Holder(getNbdClientDirectory(name), Kind.CLIENT);
@@ -192,7 +203,7 @@ public record CredentialDirectory(Path path) {
 
     private List<Holder> listHolders() throws IOException {
         List<Holder> holders = new ArrayList<>();
-        for (Path root : List.of(path.resolve("nodes"), path.resolve("nbd-clients"))) {
+        for (Path root : List.of(path.resolve("nodes"), path.resolve("nbd-clients"), getWitnessDirectory())) {
             try (Stream<Path> paths = Files.exists(root) ? Files.walk(root) : Stream.empty()) {
                 paths.sorted()
                         .flatMap(directory ->

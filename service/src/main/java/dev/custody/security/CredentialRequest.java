@@ -20,6 +20,16 @@ public sealed interface CredentialRequest {
         }
     }
 
+    /** The nodes identify the witness by its grant, so {@code host} only describes it. */
+    record Witness(String host) implements CredentialRequest {
+        public Witness {
+            if (!Addresses.isValidAddress(Addresses.formatAddress(host, 1))) {
+                throw new IllegalArgumentException(
+                        "the witness has host=%s, expected a DNS name or an IP address".formatted(host));
+            }
+        }
+    }
+
     /** See {@link CertificateGrants#groupPatterns}. */
     record NbdClient(String name, List<String> groupPatterns) implements CredentialRequest {
         public NbdClient {

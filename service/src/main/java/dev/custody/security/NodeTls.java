@@ -1,6 +1,8 @@
 package dev.custody.security;
 
 import dev.custody.config.InvalidFileException;
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -26,6 +28,7 @@ public final class NodeTls {
     private record Contexts(
             Instant expiry,
             SSLContext sockets,
+            SSLContext witness,
             ChannelTls.Contexts region,
             ChannelTls.Contexts link,
             ChannelTls.Contexts nbd) {}
@@ -69,6 +72,11 @@ public final class NodeTls {
         return new ChannelTls("nbd_port", () -> contexts.get().nbd());
     }
 
+    /** Presents the node's certificate on {@code socket}, which is connected, and accepts only the witness's. */
+    public Socket secureWitnessSocket(Socket socket) throws IOException {
+        return contexts.get().witness().getSocketFactory().createSocket(socket, null, socket.getPort(), true);
+    }
+
     private Content readContent() {
         return new Content(
                 SslContexts.readAuthorities(directory), CertifiedKey.readFiles(directory, CertifiedKey.Kind.SERVER));
@@ -88,6 +96,7 @@ public final class NodeTls {
             return new Contexts(
                     findExpiry(identity),
                     sockets,
+                    SslContexts.createContext(identity, new PeerTrustManager(validator, PeerRule.WITNESS)),
                     ChannelTls.Contexts.buildContexts(identity, regionTrust),
                     ChannelTls.Contexts.buildContexts(identity, linkTrust),
                     ChannelTls.Contexts.buildContexts(identity, new PeerTrustManager(validator, PeerRule.NBD_CLIENT)));

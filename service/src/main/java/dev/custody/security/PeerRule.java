@@ -14,6 +14,13 @@ interface PeerRule {
         }
     };
 
+    PeerRule WITNESS = grants -> {
+        if (!grants.isWitness()) {
+            throw new CertificateException("the certificate has the grants %s, expected the URI name %s"
+                    .formatted(grants.listUris(), CertificateGrants.WITNESS.listUris()));
+        }
+    };
+
     void checkGrants(CertificateGrants grants) throws CertificateException;
 
     /** Accepts the nodes of one region, and none while {@code regionSource} supplies null. */

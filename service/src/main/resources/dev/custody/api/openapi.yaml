@@ -153,6 +153,41 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/RegionView'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/witness:
+    get:
+      operationId: getWitness
+      summary: The answering node's contact with the witness
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/WitnessStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: changeWitness
+      summary: Add, replace or remove the witness
+      description: Send both regions the same settings_version. No group takes over automatically until both have it.
+      parameters:
+        - $ref: '#/components/parameters/DryRun'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/WitnessChange'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/WitnessStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/witness/reset:
+    post:
+      operationId: resetWitness
+      summary: Let a restarted witness serve this region without having heard its peer
+      description: The peer must be down. It returns the state from before the reset.
+      parameters:
+        - $ref: '#/components/parameters/DryRun'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/WitnessStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/status:
     get:
       operationId: getStatus
@@ -759,14 +794,35 @@ components:
     GroupSpec.RpoPolicy:
       type: string
       enum: [enforce, report, strict]
+    GroupSpec.OnIsolation:
+      description: With hold, a region that reaches neither its peer nor the witness acknowledges no write
+      type: string
+      enum: [continue, hold]
+    WitnessChange:
+      type: object
+      required: [settings_version]
+      properties:
+        address: {type: [string, 'null'], description: The HOST:PORT at which this region reaches the witness; null removes it}
+        settings_version: {type: integer, format: int64, description: Above that of both regions}
+    WitnessStatus:
+      type: object
+      properties:
+        address: {type: [string, 'null']}
+        settings_version: {type: integer, format: int64, description: Equal in both regions once a change is complete}
+        state: {$ref: '#/components/schemas/WitnessStatus.State'}
+        revoked_region: {type: [string, 'null'], description: A region whose lease was revoked and that has not reached its peer since}
+        problem: {type: [string, 'null'], description: Why the state is unreachable or refused}
+    WitnessStatus.State:
+      type: string
+      enum: [none, leased, awaiting_peer, unreachable, refused, no_quorum]
     SuspensionReason:
       description: Why a group's writes may pass its RPO. The suspension lasts until the group has caught up
       type: string
       enum: [cut, split, pause, seeding, reseed, peer_replaced, upgrade]
     WriteRestriction:
-      description: Whether a group's writes are slowed (paced) or not acknowledged (held) in order to hold its RPO
+      description: Whether a group's writes are slowed (paced) or not acknowledged (held) in order to hold its RPO, or not acknowledged for lack of a lease (isolated)
       type: string
-      enum: [none, paced, held]
+      enum: [none, paced, held, isolated]
     CustodyState:
       type: string
       enum: [active, standby, released]
@@ -1077,6 +1133,7 @@ components:
           type: array
           maxItems: 32
           items: {type: string}
+        on_isolation: {$ref: '#/components/schemas/GroupSpec.OnIsolation'}
     GroupFile.Limits:
       description: What all clients of the group together may read and write per second; default unlimited
       type: object
@@ -1623,6 +1680,7 @@ components:
       properties:
         region: {type: string}
         ensemble: {$ref: '#/components/schemas/EnsembleHealth'}
+        witness: {$ref: '#/components/schemas/WitnessStatus'}
         nodes: {type: array, items: {$ref: '#/components/schemas/NodeList.NodeView'}}
         missing_replicas: {type: array, items: {$ref: '#/components/schemas/MissingReplica'}}
     NodeList.NodeView:
@@ -1737,6 +1795,7 @@ components:
         peer_region: {type: [string, 'null']}
         controller: {type: [string, 'null']}
         ensemble: {$ref: '#/components/schemas/EnsembleHealth'}
+        witness: {$ref: '#/components/schemas/WitnessStatus'}
         node_count: {type: integer}
         live_node_count: {type: integer}
         feature_level: {type: integer, description: The highest that all nodes of both regions support}
@@ -1801,6 +1860,7 @@ components:
         limits: {oneOf: [{$ref: '#/components/schemas/GroupSpec.Limits'}, {type: 'null'}]}
         recovery_points: {type: array, items: {$ref: '#/components/schemas/PointSchedule'}}
         start_after: {type: array, items: {type: string}}
+        on_isolation: {$ref: '#/components/schemas/GroupSpec.OnIsolation'}
     GroupSpec.Limits:
       type: object
       properties:

@@ -159,6 +159,8 @@ class ChangeRequestsTest {
                 RESYNC.replace("r1", "r2"),
                 "/v1/jobs/r1/priority",
                 "{'priority': 1}",
+                "/v1/witness",
+                "{'address': 'witness:1', 'settings_version': 1}",
                 "/v1/region/pair",
                 PAIRING);
         setCurrentCount();

@@ -2,10 +2,12 @@ package dev.custody.api;
 
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.MissingReplica;
+import dev.custody.model.WitnessStatus;
 import java.util.List;
 
 /** A monitor whose answers a test sets. */
 final class FakeMonitor implements NodeMonitor {
+    volatile WitnessStatus witnessStatus = WitnessStatus.NONE;
     volatile List<MissingReplica> missingReplicas = List.of();
     static final String METRICS = "custody_ready 1.0\n";
 
@@ -16,6 +18,11 @@ final class FakeMonitor implements NodeMonitor {
     volatile EnsembleHealth ensemble =
             new EnsembleHealth(null, List.of(new EnsembleHealth.Member("north-1", EnsembleHealth.MemberState.SERVING)));
     volatile String quorumWaitReason;
+
+    @Override
+    public WitnessStatus getWitnessStatus() {
+        return witnessStatus;
+    }
 
     @Override
     public String findQuorumWaitReason() {

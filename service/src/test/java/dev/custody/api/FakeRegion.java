@@ -35,6 +35,7 @@ import dev.custody.model.RequestRates;
 import dev.custody.model.ServerStatus;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
+import dev.custody.witness.RegionWitness;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -46,10 +47,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
 
 /** A region named north whose groups answer at once from a table. It records every request that could change one. */
 final class FakeRegion implements Region, GroupClient {
+    private volatile RegionWitness witness = RegionWitness.NONE;
+
     /** A group without a {@code spec} has only been placed. */
     static final class Group {
         final String name;
@@ -338,6 +342,17 @@ final class FakeRegion implements Region, GroupClient {
         pairingChangeCount = checkChange.get();
         pair = new RegionPair(getName(), peer.name(), issuesOddEpochs);
         return pair;
+    }
+
+    @Override
+    public RegionWitness getWitness() {
+        return witness;
+    }
+
+    @Override
+    public void updateWitness(UnaryOperator<RegionWitness> update, Supplier<Integer> checkChange) {
+        var _ = checkChange.get();
+        witness = update.apply(witness);
     }
 
     @Override

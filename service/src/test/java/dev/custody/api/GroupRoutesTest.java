@@ -22,6 +22,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryState;
 import dev.custody.model.SpecDifference;
+import dev.custody.model.WitnessStatus;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -204,6 +205,7 @@ class GroupRoutesTest {
                         "south",
                         "north-1",
                         api.monitor.ensemble,
+                        WitnessStatus.NONE,
                         1,
                         1,
                         1,

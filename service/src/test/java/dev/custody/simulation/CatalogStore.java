@@ -127,6 +127,10 @@ public final class CatalogStore {
         }
     }
 
+    public boolean isConnected(String nodeName) {
+        return !disconnectedNodes.contains(nodeName);
+    }
+
     public boolean hasDisconnectedNode() {
         return !disconnectedNodes.isEmpty();
     }

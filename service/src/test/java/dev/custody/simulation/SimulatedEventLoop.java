@@ -30,6 +30,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private Consumer<Runnable> callbackHolder = _ -> {};
     private final Map<Class<?>, Duration> timerDelaysByOwner = new HashMap<>();
     private long wallClockOffsetMillis;
+    private double clockRate = 1;
     private long resumeMillis = -1;
     private boolean killed;
     private boolean paused;
@@ -107,6 +108,13 @@ public final class SimulatedEventLoop implements EventLoop {
         stepWallClock(duration);
     }
 
+    /** Changes the rate of the monotonic clock, without a step. Timers are unaffected. */
+    public void setClockRate(double rate) {
+        long nowMillis = getMonotonicMillis();
+        clockRate = rate;
+        monotonicOriginMillis += nowMillis - getMonotonicMillis();
+    }
+
     /** Moves the wall clock, backwards if {@code step} is negative. The monotonic clock is unaffected. */
     public void stepWallClock(Duration step) {
         wallClockOffsetMillis += step.toMillis();
@@ -143,7 +151,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public long getMonotonicMillis() {
-        return monotonicOriginMillis + scheduler.getTimeMillis();
+        return monotonicOriginMillis + (long) (scheduler.getTimeMillis() * clockRate);
     }
 
     @Override

@@ -156,7 +156,8 @@ final class FairShareTest {
                 true,
                 new GroupSpec.Limits(iops, bandwidthBytes),
                 List.of(),
-                List.of());
+                List.of(),
+                GroupSpec.OnIsolation.CONTINUE);
         pair.north.awaitReply(writer.groupName, new GroupRequest.ApplySpec(spec, false));
         writer.readGateway = primary;
 

@@ -45,6 +45,7 @@ final class SimulatedRegion {
     private final NetworkFabric network;
     private final NetworkFabric link;
     private final CatalogStore catalog;
+    private final SimulatedWitnessStore witnessStore;
     private final JobStore jobStore = new InMemoryJobStore();
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<String> stoppedPeerNodeNames = new ArrayList<>();
@@ -59,6 +60,7 @@ final class SimulatedRegion {
         this.link = link;
         this.network = new NetworkFabric(scheduler);
         this.catalog = new CatalogStore(scheduler);
+        this.witnessStore = new SimulatedWitnessStore(pair, catalog);
         catalog.setPlacementRequestHandler(this::placeGroup);
         listNodeNames().forEach(name -> nodes.add(new SimulatedNode(name, this, scheduler)));
         nodes.forEach(SimulatedNode::start);
@@ -75,6 +77,10 @@ final class SimulatedRegion {
 
     CatalogStore getCatalog() {
         return catalog;
+    }
+
+    SimulatedWitnessStore getWitnessStore() {
+        return witnessStore;
     }
 
     JobStore getJobStore() {
@@ -132,10 +138,11 @@ final class SimulatedRegion {
         List<String> peerNodeNames = new ArrayList<>(listNodeNames(pair.peerRegion()));
         peerNodeNames.addAll(stoppedPeerNodeNames);
         Network regionNetwork = NodeMessages.createRelayingNetwork(loop, network.attachNode(id, loop, listNodeNames()));
+        Network linkNetwork = link.attachNode(id, loop, peerNodeNames);
         return new ShardContext(
                 loop,
                 regionNetwork,
-                link.attachNode(id, loop, peerNodeNames),
+                linkNetwork,
                 catalog.openView(id.name(), loop),
                 supervisorFactory.apply(loop, regionNetwork),
                 UnaryOperator.identity(),
@@ -143,7 +150,8 @@ final class SimulatedRegion {
                 (events, onDurable) -> loop.schedule(auditDelay, () -> {
                     auditEvents.addAll(events);
                     onDurable.run();
-                }));
+                }),
+                witnessStore.createAgent(id.name(), loop, linkNetwork));
     }
 
     /** Returns the group's distinct events. A submission is lost if its node crashes within {@link #AUDIT_DELAY}. */

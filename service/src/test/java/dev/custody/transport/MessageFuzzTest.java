@@ -130,6 +130,7 @@ final class MessageFuzzTest {
                 List.of(
                         new MirrorMessage.PlainChunkRequest(id, id, 1),
                         new MirrorMessage.QueryReceipt(id),
+                        new MirrorMessage.LeaseGrant(new MirrorMessage.LeaseRequest(id, 1, 1)),
                         new ReplicationMessage.PayloadProbe(id, 1, 1, 1),
                         new ReplicationMessage.PayloadEnd(
                                 new ReplicationMessage.PayloadRequest(id, 1, id, 1, 1, TestNode.BULK_FLOW), 1),

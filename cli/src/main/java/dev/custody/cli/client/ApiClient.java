@@ -27,9 +27,11 @@ import dev.custody.api.model.RangeDigest;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.api.model.RegionView;
 import dev.custody.api.model.ServerList;
+import dev.custody.api.model.WitnessChange;
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import dev.custody.model.ServerLogs;
+import dev.custody.model.WitnessStatus;
 import dev.custody.security.NbdUrls;
 import java.io.IOException;
 import java.io.InputStream;
@@ -167,6 +169,19 @@ public final class ApiClient {
 
     public RegionView pairRegion(PairRequest request) {
         return sendChange("/v1/region/pair", request, RegionView.class, false);
+    }
+
+    public WitnessStatus getWitness() {
+        return sendRequest("/v1/witness", null, WitnessStatus.class);
+    }
+
+    public WitnessStatus changeWitness(WitnessChange change, boolean dryRun) {
+        return sendChange("/v1/witness?dry_run=" + dryRun, change, WitnessStatus.class, dryRun);
+    }
+
+    /** Returns the status from before the reset. */
+    public WitnessStatus resetWitness(boolean dryRun) {
+        return sendChange("/v1/witness/reset?dry_run=" + dryRun, Map.of(), WitnessStatus.class, dryRun);
     }
 
     public NodeList listNodes() {

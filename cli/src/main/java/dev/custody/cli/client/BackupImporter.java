@@ -187,7 +187,7 @@ public final class BackupImporter {
 
     private ObjectNode buildFinalSpec(boolean keepsDrivers) {
         ObjectNode spec = chain.getSpec().deepCopy();
-        spec.remove("auto_takeover_millis");
+        spec.remove(List.of("auto_takeover_millis", "on_isolation"));
         if (!keepsDrivers) {
             spec.path("servers").forEach(server -> ((ObjectNode) server).remove("driver"));
         }

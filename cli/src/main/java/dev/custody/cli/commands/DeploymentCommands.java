@@ -15,7 +15,7 @@ final class DeploymentCommands {
     @Command(
             name = "generate",
             description =
-                    "Write each node's configuration and credentials, and the client's. Existing keys and tokens stay.")
+                    "Write the configuration and credentials of each node, the witness and the client. Existing keys and tokens stay.")
     void generateFiles(
             @Option(
                             names = {"-f", "--file"},

@@ -117,6 +117,9 @@ final class GroupShowCommand extends ClusterCommand {
                         "Automatic takeover",
                         "after " + formatSeconds(spec.autoTakeoverMillis() / 1000.0) + " of silence");
             }
+            if (spec.onIsolation() == GroupSpec.OnIsolation.HOLD) {
+                summary.addRow("On isolation", "hold");
+            }
             if (spec.limits() != null && spec.limits().iops() != null) {
                 summary.addRow("IOPS limit", spec.limits().iops());
             }

@@ -67,6 +67,7 @@ final class GroupTable {
 
     static String formatProtection(MergedGroup group) {
         return formatEnum(group.protection())
+                + (group.writeRestriction() == WriteRestriction.ISOLATED ? ", writes held (no lease)" : "")
                 + (group.writeRestriction() != WriteRestriction.PACED
                                 && group.writeRestriction() != WriteRestriction.HELD
                         ? ""

@@ -27,6 +27,7 @@ public final class ServiceCommands implements CommandProvider {
                 ServerCommands.class,
                 StatusCommand.class,
                 SupportCommands.class,
-                TakeoverCommand.class);
+                TakeoverCommand.class,
+                WitnessCommands.class);
     }
 }

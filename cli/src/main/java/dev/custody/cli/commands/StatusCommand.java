@@ -12,10 +12,12 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.Protection;
+import dev.custody.model.WitnessStatus;
 import dev.custody.model.WriteRestriction;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +31,7 @@ final class StatusCommand extends ClusterCommand {
             List<ServerProblem> serversNotRunning,
             List<String> heldGroups,
             List<String> pacedGroups,
+            List<String> isolatedGroups,
             Map<String, List<String>> suspendedGroups,
             List<String> groupsWithStaleClients,
             Map<String, List<String>> groupsLackingPoints,
@@ -58,6 +61,7 @@ final class StatusCommand extends ClusterCommand {
                         serverProblems,
                         WriteRestrictionReport.listNames(groups, WriteRestriction.HELD),
                         WriteRestrictionReport.listNames(groups, WriteRestriction.PACED),
+                        WriteRestrictionReport.listNames(groups, WriteRestriction.ISOLATED),
                         WriteRestrictionReport.mapSuspendedNames(groups),
                         ClientEntryReport.listStaleGroupNames(groups),
                         RecoveryPointReport.mapDegradedNames(groups),
@@ -119,7 +123,12 @@ final class StatusCommand extends ClusterCommand {
                         status.featureLevel());
             }
         });
+        Map<String, WitnessStatus> witnessStatuses = new LinkedHashMap<>();
+        statuses.responses()
+                .forEach((regionName, status) -> witnessStatuses.put(
+                        regionName, Objects.requireNonNullElse(status.witness(), WitnessStatus.NONE)));
         return table.formatRows()
+                + WitnessReport.formatLines(witnessStatuses)
                 + statuses.responses().values().stream()
                         .map(RegionHealthReport::formatRegion)
                         .collect(Collectors.joining());

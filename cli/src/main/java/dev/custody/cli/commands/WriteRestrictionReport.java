@@ -27,7 +27,16 @@ final class WriteRestrictionReport {
     /** Returns lines that each start with a line break, or an empty string if no group is restricted. */
     static String formatLines(List<MergedGroup> groups) {
         return formatRestriction("held until the standby is within the RPO", listNames(groups, WriteRestriction.HELD))
-                + formatRestriction("paced to the link's rate", listNames(groups, WriteRestriction.PACED));
+                + formatRestriction("paced to the link's rate", listNames(groups, WriteRestriction.PACED))
+                + formatIsolation(listNames(groups, WriteRestriction.ISOLATED));
+    }
+
+    private static String formatIsolation(List<String> names) {
+        return names.isEmpty()
+                ? ""
+                : ("%nWrites are held without a lease from the witness or the standby (on_isolation: hold): %s%n"
+                                + "To release them and accept a split: custody takeover GROUPS --region REGION")
+                        .formatted(NameLists.abbreviateNames(names));
     }
 
     /** Returns the names of the groups whose RPO is suspended, by reason. */

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settings keys of the node configuration, for all nodes
  */
-public record DeploymentFile(@Nullable Map<String, Object> settings, Map<String, Region> regions) {
+public record DeploymentFile(
+        @Nullable Map<String, Object> settings,
+        Map<String, Region> regions,
+        @Nullable Witness witness) {
     private static final int MIN_NODE_COUNT = 3;
 
     public DeploymentFile {
@@ -23,6 +26,9 @@ public record DeploymentFile(@Nullable Map<String, Object> settings, Map<String,
         }
         regions.keySet().forEach(name -> Names.checkName("region", name));
     }
+
+    /** The machine at a third site. */
+    public record Witness(String host, @Nullable Integer port) {}
 
     /** {@code zookeeperMembers} names the nodes that embed a member; if null, {@link EnsemblePlanner} does. */
     public record Region(@Nullable List<String> zookeeperMembers, List<Node> nodes) {

@@ -2,6 +2,7 @@ package dev.custody.cli.deployment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.custody.cli.client.ClientConfiguration;
@@ -12,6 +13,7 @@ import dev.custody.node.NodeConfiguration;
 import dev.custody.security.CredentialDirectory;
 import dev.custody.security.CredentialRequest;
 import dev.custody.security.Role;
+import dev.custody.witness.process.WitnessConfiguration;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -24,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link DeploymentFile} into the directory that docs/operating/deployment.md describes. It contacts no node. */
 public final class DeploymentGenerator {
@@ -43,7 +46,12 @@ public final class DeploymentGenerator {
     public List<Path> generateFiles(Instant certificateExpiry) throws IOException {
         DeploymentFile deployment = YamlFiles.read(file, DeploymentFile.class);
         List<NodePlan> nodes = planNodes(deployment);
-        credentials.createCredentials(listCredentialRequests(nodes), certificateExpiry);
+        List<CredentialRequest> requests = listCredentialRequests(nodes);
+        WitnessConfiguration witness = planWitness(deployment, requests);
+        credentials.createCredentials(requests, certificateExpiry);
+        if (witness != null) {
+            YamlFiles.write(credentials.getWitnessDirectory().resolve("witness.yaml"), witness);
+        }
         List<Path> directories = new ArrayList<>();
         for (NodePlan node : nodes) {
             directories.add(writeNode(node));
@@ -81,6 +89,25 @@ public final class DeploymentGenerator {
             }
         }
         return plans;
+    }
+
+    /** Adds the witness's certificate to {@code requests}. */
+    private @Nullable WitnessConfiguration planWitness(DeploymentFile deployment, List<CredentialRequest> requests) {
+        DeploymentFile.Witness witness = deployment.witness();
+        if (witness == null) {
+            return null;
+        }
+        try {
+            requests.add(new CredentialRequest.Witness(witness.host()));
+            return new WitnessConfiguration(
+                    List.copyOf(deployment.regions().keySet()),
+                    witness.host(),
+                    requireNonNullElse(witness.port(), WitnessConfiguration.DEFAULT_PORT),
+                    Path.of("/var/lib/custody-witness"),
+                    Path.of("."));
+        } catch (IllegalArgumentException problem) {
+            throw YamlFiles.createValueError(file, "/witness", String.valueOf(problem.getMessage()));
+        }
     }
 
     /** The directory of a node that is no longer listed stays behind, so the newest configuration counts. */

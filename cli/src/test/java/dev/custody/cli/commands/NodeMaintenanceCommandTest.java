@@ -10,6 +10,7 @@ import dev.custody.api.model.NodeState;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
 import dev.custody.model.RepairProgress;
+import dev.custody.model.WitnessStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,7 +36,9 @@ class NodeMaintenanceCommandTest {
         var node = new NodeList.NodeView(
                 "n4", null, NodeState.UP, true, true, false, false, null, null, false, "", "", 0, 0);
         cluster.north.setHandler(
-                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node), List.of()));
+                "/v1/nodes",
+                _ -> new NodeList(
+                        "north", new EnsembleHealth(null, List.of()), WitnessStatus.NONE, List.of(node), List.of()));
     }
 
     @Test
@@ -46,7 +49,9 @@ class NodeMaintenanceCommandTest {
                 new MissingReplica("a", 2, List.of("n1"), List.of(queued)),
                 new MissingReplica("b", 2, List.of("n1"), List.of(running)));
         cluster.north.setHandler(
-                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(), entries));
+                "/v1/nodes",
+                _ -> new NodeList(
+                        "north", new EnsembleHealth(null, List.of()), WitnessStatus.NONE, List.of(), entries));
 
         assertThat(cluster.runCommand("node list --region north").stdout())
                 .contains("Repairs in north: 2 replicas, 31.0 MiB left, at 2.0 MiB/s.")

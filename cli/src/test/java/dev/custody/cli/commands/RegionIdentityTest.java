@@ -18,6 +18,7 @@ import dev.custody.config.ProductVersion;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
+import dev.custody.model.WitnessStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -110,7 +111,12 @@ class RegionIdentityTest {
                 "north-1", null, NodeState.UP, true, true, false, false, null, null, true, "", "", 0, 0);
         cluster.north.setHandler(
                 "/v1/nodes",
-                _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(controller), List.of()));
+                _ -> new NodeList(
+                        "north",
+                        new EnsembleHealth(null, List.of()),
+                        WitnessStatus.NONE,
+                        List.of(controller),
+                        List.of()));
         cluster.north.setHandler("/v1/region", _ -> new ApiError(ApiError.Code.UNAVAILABLE, "starting"));
         cluster.north.setHandler("/v1/region/recover", _ -> {
             setIdentity(cluster.north, "north", NORTH_ID, SOUTH_ID, "0.4.0");
@@ -159,7 +165,9 @@ class RegionIdentityTest {
         var node = new NodeList.NodeView(
                 "node-4", null, NodeState.UP, true, true, false, false, null, null, false, "", "", 0, 0);
         cluster.north.setHandler(
-                "/v1/nodes", _ -> new NodeList("north", new EnsembleHealth(null, List.of()), List.of(node), List.of()));
+                "/v1/nodes",
+                _ -> new NodeList(
+                        "north", new EnsembleHealth(null, List.of()), WitnessStatus.NONE, List.of(node), List.of()));
         cluster.south.crashNode();
 
         assertThat(cluster.runCommand("node drain node-4").stderr()).contains("Pass --region");

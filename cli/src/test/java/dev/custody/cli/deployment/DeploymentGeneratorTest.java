@@ -8,6 +8,9 @@ import dev.custody.config.YamlFiles;
 import dev.custody.control.ensemble.ZooKeeperMember;
 import dev.custody.node.Node;
 import dev.custody.node.NodeConfiguration;
+import dev.custody.security.FileReloader;
+import dev.custody.security.WitnessTls;
+import dev.custody.witness.process.WitnessConfiguration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +59,17 @@ class DeploymentGeneratorTest {
                 EXAMPLES.resolve("node.yaml"), generateFiles("", "").getFirst().resolve("example.yaml"));
 
         Node.checkPrerequisites(NodeConfiguration.load(file));
+    }
+
+    @Test
+    void writesTheWitnessesConfigurationAndCertificate() throws IOException {
+        generateFiles("# witness: {host: 10.3.0.1}", "witness: {host: 127.0.0.1}");
+
+        Path installed = Files.move(directory.resolve("output/witness"), directory.resolve("etc"));
+        WitnessConfiguration configuration = WitnessConfiguration.load(installed.resolve("witness.yaml"));
+        var _ = new WitnessTls(configuration.tlsDirectory(), configuration.regions(), new FileReloader());
+        assertThat(configuration.regions()).containsExactly("north", "south");
+        assertThat(configuration.port()).isEqualTo(7110);
     }
 
     @Test

@@ -59,12 +59,13 @@ final class ClusterProvisioner {
             clientRegions.put(region, writeRegion(region));
         }
         writeCredentials();
+        LocalWitness.writeFiles(layout, ports, selectForTls(credentials.getWitnessDirectory()));
         YamlFiles.write(
                 layout.getConfigurationFile(ClusterLayout.LINK_NAME),
                 new LinkConfiguration(controlPort, layout.getTokenFile(), options.link(), routes));
         YamlFiles.write(layout.getClientConfigurationFile(), new ClientConfiguration(clientRegions));
         // Last, because it marks the directory as a complete cluster.
-        YamlFiles.write(layout.getStateFile(), new ClusterState(nodes, createUrl("http", controlPort), null));
+        YamlFiles.write(layout.getStateFile(), new ClusterState(nodes, createUrl("http", controlPort), null, null));
     }
 
     private void checkNothingIsReplaced() {
@@ -88,6 +89,7 @@ final class ClusterProvisioner {
         if (options.tls()) {
             List<CredentialRequest> requests = new ArrayList<>();
             requests.add(new CredentialRequest.NbdClient(CLIENT_NAME, List.of("*")));
+            requests.add(new CredentialRequest.Witness(LOOPBACK_HOST));
             nodes.forEach(node -> requests.add(
                     new CredentialRequest.Node(node.region(), node.name(), List.of(LOOPBACK_HOST, "localhost"))));
             credentials.createCredentials(requests, Instant.now().plus(CERTIFICATE_VALIDITY));

@@ -67,6 +67,10 @@ public final class LocalCluster {
         return layout;
     }
 
+    public LocalWitness getWitness() {
+        return new LocalWitness(this, processes);
+    }
+
     public ClusterState readState() {
         return processes.readState();
     }
@@ -207,6 +211,9 @@ public final class LocalCluster {
     private List<String> listProcessNames() {
         List<String> processNames = new ArrayList<>(List.of(ClusterLayout.LINK_NAME));
         readState().nodes().forEach(node -> processNames.add(node.name()));
+        if (readState().hasWitness()) {
+            processNames.addAll(LocalWitness.PROCESS_NAMES);
+        }
         return processNames;
     }
 

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "local",
         description = "Run both regions and an emulated link on this machine.",
-        subcommands = {LocalLinkCommand.class, LocalNodeCommand.class})
+        subcommands = {LocalLinkCommand.class, LocalNodeCommand.class, LocalWitnessCommand.class})
 public final class LocalCommand {
     @Command(name = "up", description = "Create a cluster, or restart whatever is not running. Returns when ready.")
     void startCluster(
@@ -23,6 +23,8 @@ public final class LocalCommand {
             @Option(names = "--nodes", paramLabel = "COUNT", description = "Nodes per region (default 3).") @Nullable
                     Integer nodeCount,
             @Option(names = "--tls", description = "Use TLS on every port, with a new CA.") boolean tls,
+            @Option(names = "--witness", description = "Also run a witness, and give it to both regions.")
+                    boolean witness,
             @Mixin LinkOptions linkOptions,
             @Mixin Output output)
             throws IOException {
@@ -48,6 +50,9 @@ public final class LocalCommand {
             try (PortBlock ports = PortBlock.reserveBlock()) {
                 cluster = LocalCluster.create(directoryOption.directory, options, ports);
             }
+        }
+        if (witness) {
+            cluster.getWitness().addWitness();
         }
         ClusterState state = cluster.readState();
         output.printResult(

@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and stops a cluster's nodes and link emulator by name, and keeps {@code cluster.json} current. It caches
+ * Starts and stops a cluster's nodes, link emulators and witness by name, and keeps {@code cluster.json} current. It caches
  * nothing, so any number of commands and threads may work on one cluster.
  */
 final class ProcessTable {
@@ -52,10 +52,7 @@ final class ProcessTable {
 
     /** Does nothing if the process is alive. */
     void startProcess(String processName) throws IOException {
-        Path configurationFile = layout.getConfigurationFile(processName);
-        List<String> command = processName.equals(ClusterLayout.LINK_NAME)
-                ? JavaCommands.buildLinkCommand(configurationFile)
-                : JavaCommands.buildNodeCommand(configurationFile, layout.getNodeJvmOptionsFile());
+        List<String> command = buildCommand(processName);
         updateState(state -> findLiveProcess(processName) != null
                 ? state
                 : state.withProcess(
@@ -83,6 +80,16 @@ final class ProcessTable {
         List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size());
         return new IOException(
                 "%s %s. The end of %s:%n%s".formatted(processName, problem, logFile, String.join("\n", tail)));
+    }
+
+    private List<String> buildCommand(String processName) {
+        Path configurationFile = layout.getConfigurationFile(processName);
+        if (processName.equals(LocalWitness.NAME)) {
+            return JavaCommands.buildCliCommand("witness", "run", "--config", configurationFile.toString());
+        }
+        return processName.equals(ClusterLayout.LINK_NAME) || LocalWitness.PROCESS_NAMES.contains(processName)
+                ? JavaCommands.buildLinkCommand(configurationFile)
+                : JavaCommands.buildNodeCommand(configurationFile, layout.getNodeJvmOptionsFile());
     }
 
     private List<DetachedProcess> listLiveProcesses(List<String> processNames) throws IOException {

@@ -71,6 +71,18 @@ class ReleaseArchiveIT {
     }
 
     @Test
+    void systemdAcceptsTheWitnessesUnit() throws Exception {
+        String unit = Files.readString(archive.root().resolve("share/systemd/custody-witness.service"));
+        Path installedUnit = Files.writeString(
+                workingDirectory.resolve("custody-witness.service"),
+                unit.replace("/opt/custody", archive.root().toString()));
+
+        assertThat(runProgram("systemd-analyze", "verify", installedUnit.toString())
+                        .stderr())
+                .doesNotContain("custody-witness.service");
+    }
+
+    @Test
     void alertRulesPassTheirUnitTests() throws Exception {
         Files.copy(archive.root().resolve("share/prometheus/alerts.yaml"), workingDirectory.resolve("alerts.yaml"));
         Files.copy(

@@ -163,6 +163,7 @@ class CongestionReportsIT {
                         scenario.usesSplitMirroring(),
                         null,
                         null,
+                        null,
                         null)));
     }
 

@@ -70,6 +70,7 @@ final class GroupModel {
                 splitMirroring,
                 null,
                 null,
+                null,
                 null);
     }
 

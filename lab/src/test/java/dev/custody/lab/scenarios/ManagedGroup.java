@@ -75,6 +75,7 @@ final class ManagedGroup {
                         splitMirroring,
                         null,
                         null,
+                        null,
                         null)));
     }
 

@@ -52,6 +52,30 @@ tests:
                 To release their writes and give up the RPO: `custody mirror pause search`.
                 `custody status` names any others.
 
+  - name: a node without a lease at the witness fires, unlike a pair without a witness
+    interval: 1m
+    input_series:
+      - series: 'custody_witness_state{region="north", node="north-1", state="unreachable"}'
+        values: 0 1x5
+      - series: 'custody_witness_state{region="south", node="south-1", state="none"}'
+        values: 1x6
+      - series: 'custody_write_restricted_groups{region="north", node="north-1", group="ledger", restriction="isolated"}'
+        values: 0 1x5
+    alert_rule_test:
+      - {alertname: CustodyWitnessUnavailable, eval_time: 2m, exp_alerts: []}
+      - alertname: CustodyWitnessUnavailable
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north, state: unreachable}
+            exp_annotations:
+              summary: "1 nodes in north have no lease at the witness (unreachable), and cannot take over automatically"
+      - alertname: CustodyWritesIsolated
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations:
+              summary: "1 groups in north acknowledge no writes, without a lease from the witness or the standby"
+
   - name: a server that keeps crashing fires, unlike one crash or a pending start
     interval: 1m
     input_series:

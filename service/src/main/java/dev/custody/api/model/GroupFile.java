@@ -30,7 +30,9 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable Boolean splitMirroring,
             @Nullable Limits limits,
             @Nullable List<Schedule> recoveryPoints,
-            @Nullable List<String> startAfter) {
+            @Nullable List<String> startAfter,
+
+            GroupSpec.@Nullable OnIsolation onIsolation) {
         public Group(
                 @Nullable String name,
                 @Nullable String activeRegion,
@@ -47,6 +49,7 @@ public record GroupFile(@Nullable List<Group> groups) {
                     rpoPolicy,
                     labels,
                     servers,
+                    null,
                     null,
                     null,
                     null,

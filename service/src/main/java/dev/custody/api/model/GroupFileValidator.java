@@ -103,7 +103,8 @@ public final class GroupFileValidator {
                         "recovery_points",
                         () -> convertSchedules(requireNonNullElse(group.recoveryPoints(), List.of()))),
                 addLocation(
-                        "start_after", () -> convertDependencies(requireNonNullElse(group.startAfter(), List.of()))));
+                        "start_after", () -> convertDependencies(requireNonNullElse(group.startAfter(), List.of()))),
+                requireNonNullElse(group.onIsolation(), GroupSpec.OnIsolation.CONTINUE));
         checkGroupTotals(spec);
         Map<String, DiskSource> sources = new TreeMap<>();
         for (GroupFile.Server server : requireNonNull(group.servers())) {

@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import dev.custody.model.WitnessStatus;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The response of {@code GET /v1/status}.
  *
  * @param node the node that answered
+ * @param witness as that node sees it
  * @param featureLevel the level in use, which is the highest that all nodes of both regions support
  * @param nodesByVersion by the release that they last ran, which is "unknown" before 0.4.0
  * @param spaceByNode of the storage nodes that are up
@@ -24,6 +26,7 @@ public record RegionStatus(
         @Nullable String peerRegion,
         @Nullable String controller,
         EnsembleHealth ensemble,
+        WitnessStatus witness,
         int nodeCount,
         int liveNodeCount,
         int featureLevel,

@@ -186,7 +186,9 @@ public final class DiskWriter {
 
     private void sendReply(@Nullable DiskError error, Consumer<GroupReply> respond) {
         if (error == null) {
-            context.getLog().runAfterCommit(() -> lag.acknowledgeWrite(() -> respond.accept(SUCCESS)));
+            context.getLog()
+                    .runAfterCommit(() -> lag.acknowledgeWrite(
+                            leaseError -> respond.accept(leaseError == null ? SUCCESS : new Written(leaseError))));
         } else {
             Written failure = new Written(error);
             context.publish(() -> respond.accept(failure));

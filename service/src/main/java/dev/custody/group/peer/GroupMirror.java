@@ -66,6 +66,8 @@ public final class GroupMirror {
     private final LinkHandover linkHandover;
     private final ForkCheck forkCheck;
     private final StandbyCompleteness completeness;
+    private final StandbyLease standbyLease;
+    private final WriteLease writeLease;
     private final long startMillis;
     private final boolean isDrill;
     private final Queue<DelayedStatus> delayedStatuses = new ArrayDeque<>();
@@ -115,6 +117,8 @@ public final class GroupMirror {
         this.linkHandover = new LinkHandover(context, channel, contact, link, paths);
         this.forkCheck = new ForkCheck(context, channel);
         this.completeness = new StandbyCompleteness(context);
+        this.standbyLease = new StandbyLease(context, channel, link);
+        this.writeLease = new WriteLease(context, channel, link);
     }
 
     /** See {@link PrimaryTicker#computeResumeMillis}. */
@@ -134,12 +138,22 @@ public final class GroupMirror {
             }
             case CustodyAnswer answer -> handleAnswer(peerNode, answer);
             case MirrorMessage.QueryReceipt _ -> channel.recordQueryReceipt();
+            case MirrorMessage.LeaseRequest request -> standbyLease.handleRequest(peerNode, request);
+            case MirrorMessage.LeaseGrant grant -> writeLease.handleGrant(grant);
             case DeltaChunk chunk -> receiver.handleChunk(peerNode, chunk);
             case ChunkFeedback feedback -> {
                 sender.handleFeedback(feedback);
                 copyQueue.handleFeedback(feedback);
             }
         }
+    }
+
+    public StandbyLease getStandbyLease() {
+        return standbyLease;
+    }
+
+    WriteLease getWriteLease() {
+        return writeLease;
     }
 
     public LinkHandover getLinkHandover() {
@@ -235,6 +249,7 @@ public final class GroupMirror {
         }
         linkHandover.advance(nowMillis);
         forkCheck.advance();
+        standbyLease.advance();
         if (!hasLoggedWriteAges) {
             logWriteAges();
         }
@@ -405,7 +420,8 @@ public final class GroupMirror {
                 state.getRpoMillis(),
                 isStandbyFull(),
                 sender.isBlockedByDamage(),
-                isPacing));
+                isPacing,
+                writeLease.isIsolated()));
     }
 
     /** A drill inherits its policy, and has no standby. */

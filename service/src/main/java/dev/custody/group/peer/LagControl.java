@@ -3,6 +3,7 @@ package dev.custody.group.peer;
 import dev.custody.group.delta.DeltaSender;
 import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.DiskError;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.WriteThrottle;
@@ -13,11 +14,12 @@ import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a group's recovery point objective, unless a logged suspension is in effect. The throttle slows heavy writers well
- * before the objective is at risk, and no write is acknowledged that would take the lag past it.
+ * before the objective is at risk, and no write is acknowledged that would take the lag past it, or without a {@link WriteLease}.
  */
 public final class LagControl {
     /** Outlasts a large write on a busy node. */
@@ -28,9 +30,10 @@ public final class LagControl {
     private final PrimaryContext context;
     private final TransferScheduler transfers;
     private final GroupMirror mirror;
+    private final WriteLease lease;
     private final WriteThrottle throttle;
     private final WaitMeter holdMeter;
-    private final Queue<Runnable> heldAcknowledgements = new ArrayDeque<>();
+    private final Queue<Consumer<@Nullable DiskError>> heldAcknowledgements = new ArrayDeque<>();
 
     /** Stays set until the suspension ends, because pacing itself makes the deltas shrink. */
     private boolean isPacingCatchUp;
@@ -39,6 +42,7 @@ public final class LagControl {
         this.context = context;
         this.transfers = transfers;
         this.mirror = mirror;
+        this.lease = mirror.getWriteLease();
         this.throttle = new WriteThrottle(context.getLoop().getMonotonicMillis());
         this.holdMeter = context.createWriteMeter();
     }
@@ -53,10 +57,15 @@ public final class LagControl {
         throttle.chargeWrite(byteCount);
     }
 
-    /** Acknowledges a committed write, once doing so keeps the lag within the objective. */
-    public void acknowledgeWrite(Runnable acknowledgement) {
+    /** Acknowledges a committed write, once doing so keeps the lag within the objective. It fails if the lease is lost. */
+    public void acknowledgeWrite(Consumer<@Nullable DiskError> acknowledgement) {
         heldAcknowledgements.add(acknowledgement);
         releaseAcknowledgements();
+    }
+
+    /** Call it inside the commit of each entry other than a write. */
+    public void handleStateChange() {
+        lease.handleStateChange();
     }
 
     /** A released group takes no writes, although it may still hold earlier ones. */
@@ -115,10 +124,15 @@ public final class LagControl {
                 : null;
     }
 
-    private void releaseAcknowledgements() {
-        while (!heldAcknowledgements.isEmpty() && !holdsWritesAt(mirror.measureStandbyAgeMillis())) {
+    public void releaseAcknowledgements() {
+        while (!heldAcknowledgements.isEmpty() && lease.isLost()) {
+            heldAcknowledgements.remove().accept(DiskError.NOT_ACTIVE);
+        }
+        while (!heldAcknowledgements.isEmpty()
+                && !holdsWritesAt(mirror.measureStandbyAgeMillis())
+                && lease.confirmLease()) {
             mirror.recordAcknowledgement();
-            heldAcknowledgements.remove().run();
+            heldAcknowledgements.remove().accept(null);
         }
         holdMeter.recordState(WaitReason.RPO_HOLD, heldAcknowledgements.size());
     }
@@ -128,7 +142,7 @@ public final class LagControl {
         long rpoMillis = context.getCommitted().getRpoMillis();
         long leadMillis = Math.min(
                 IMMINENT_HOLD_MILLIS, rpoMillis / 2 - rpoMillis / ProtectionRules.ACKNOWLEDGEMENT_MARGINS_PER_RPO);
-        return holdsWritesAt(Math.min(rpoMillis, mirror.measureStandbyAgeMillis()) + leadMillis);
+        return lease.isIsolated() || holdsWritesAt(Math.min(rpoMillis, mirror.measureStandbyAgeMillis()) + leadMillis);
     }
 
     private boolean holdsWritesAt(long ageMillis) {

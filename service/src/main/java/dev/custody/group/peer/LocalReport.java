@@ -1,6 +1,8 @@
 package dev.custody.group.peer;
 
 import dev.custody.custody.CustodyRecord;
+import dev.custody.custody.PeerRecord;
+import dev.custody.custody.WitnessTerms;
 import dev.custody.group.delta.DeltaReceiver;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
@@ -32,6 +34,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
     record Announcement(
             CustodyRecord custody,
             long epochFloor,
+            WitnessTerms witnessTerms,
+            long checkedSettingsVersion,
             boolean isProtected,
             boolean isTakeoverPending,
             boolean hasSpace,
@@ -50,12 +54,15 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
 
     Announcement buildAnnouncement() {
         GroupState state = context.getCommitted();
+        PeerRecord peer = state.getCustody().peer();
         CopyOffer offer = mirror.getCopyQueue().buildOffer();
         CopyProgress progress = mirror.getReceiver().describeCopyProgress();
         RecoveryTimeline timeline = state.findActiveTimeline();
         return new Announcement(
                 state.getCustody().current(),
                 state.getCustody().epochFloor(),
+                state.getWitnessTerms(),
+                peer == null ? 0 : peer.witnessTerms().settingsVersion(),
                 mirror.computeProtection() == Protection.PROTECTED,
                 isTakeoverPending(),
                 mirror.getReceiver().hasSpace(),

@@ -12,6 +12,7 @@ final class ProtectionRules {
      * @param isBounded whether the policy holds the RPO now
      * @param isSuspended whether a suspension is logged or proposed, even one that the policy disregards
      * @param ageMillis an upper bound on the age of the oldest acknowledged write that the standby lacks
+     * @param isIsolated whether the group needs a {@link WriteLease}, and can get none
      */
     record Condition(
             MirrorPhase phase,
@@ -22,7 +23,8 @@ final class ProtectionRules {
             long rpoMillis,
             boolean isStandbyFull,
             boolean isSourceDamaged,
-            boolean isPacing) {}
+            boolean isPacing,
+            boolean isIsolated) {}
 
     record Assessment(Protection protection, WriteRestriction restriction) {}
 
@@ -34,8 +36,13 @@ final class ProtectionRules {
                 protection != Protection.PROTECTED && condition.isSourceDamaged()
                         ? Protection.SOURCE_DAMAGED
                         : protection,
-                computeRestriction(
-                        condition.isBounded(), condition.ageMillis(), condition.rpoMillis(), condition.isPacing()));
+                condition.isIsolated()
+                        ? WriteRestriction.ISOLATED
+                        : computeRestriction(
+                                condition.isBounded(),
+                                condition.ageMillis(),
+                                condition.rpoMillis(),
+                                condition.isPacing()));
     }
 
     /** The part of {@link #assessCondition} that each write's acknowledgement needs. */

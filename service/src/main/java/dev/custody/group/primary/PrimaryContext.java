@@ -25,6 +25,7 @@ import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
 import dev.custody.storage.StateBudget;
+import dev.custody.witness.WitnessAgent;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -181,6 +182,10 @@ public final class PrimaryContext {
 
     public RegionPair getRegions() {
         return requireNonNull(shard.regionPair().get(), "a group exists in a region that is not paired");
+    }
+
+    public WitnessAgent getWitness() {
+        return shard.witness();
     }
 
     public CustodyRules getRules() {

@@ -5,6 +5,7 @@ import dev.custody.model.RegionPair;
 import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
+import dev.custody.witness.WitnessAgent;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -23,4 +24,5 @@ public record ShardContext(
         ServerSupervisor servers,
         UnaryOperator<GroupClient> widenClient,
         Supplier<@Nullable RegionPair> regionPair,
-        AuditSink audit) {}
+        AuditSink audit,
+        WitnessAgent witness) {}

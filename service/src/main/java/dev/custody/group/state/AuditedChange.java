@@ -114,6 +114,7 @@ public record AuditedChange(
                     GroupCommand.SetEnforcement _,
                     GroupCommand.SetSuspension _,
                     GroupCommand.ArmTakeover _,
+                    GroupCommand.SetWitnessTerms _,
                     GroupCommand.SetTakeoverDamping _,
                     GroupCommand.RecordCompleteness _,
                     GroupCommand.RuleOutFork _,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
+import dev.custody.custody.WitnessTerms;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
@@ -499,6 +500,9 @@ public sealed interface GroupCommand {
 
     @Stored("SetTakeoverDamping")
     record SetTakeoverDamping(@Stored("damping") TakeoverDamping damping) implements GroupCommand {}
+
+    @Stored("SetWitnessTerms")
+    record SetWitnessTerms(@Stored("terms") WitnessTerms terms) implements GroupCommand {}
 
     @Stored("ArmTakeover")
     record ArmTakeover(@Stored("armed") boolean armed) implements GroupCommand {}

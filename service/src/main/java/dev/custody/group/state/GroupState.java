@@ -6,6 +6,7 @@ import dev.custody.custody.CustodyRecord;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
+import dev.custody.custody.WitnessTerms;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.mirror.Layout;
@@ -74,6 +75,13 @@ public final class GroupState {
 
     @Stored("takeoverDamping")
     private TakeoverDamping takeoverDamping = TakeoverDamping.NONE;
+
+    @Stored("witnessTerms")
+    private WitnessTerms witnessTerms = WitnessTerms.NONE;
+
+    /** From a takeover other than a planned failover's until the peer is a standby that could take over in turn. */
+    @Stored("holdSuspended")
+    private boolean isHoldSuspended;
 
     @Stored("completeUntilMillis")
     private long completeUntilMillis;
@@ -212,6 +220,18 @@ public final class GroupState {
 
     public TakeoverDamping getTakeoverDamping() {
         return takeoverDamping;
+    }
+
+    public WitnessTerms getWitnessTerms() {
+        return witnessTerms;
+    }
+
+    /** The standby relies on {@code on_isolation: hold} for as long as its snapshot has it. Without a peer, none can take over. */
+    public boolean needsWriteLease() {
+        return !isHoldSuspended
+                && custody.peer() != null
+                && chain.listLayouts().stream()
+                        .anyMatch(layout -> layout.spec().onIsolation() == GroupSpec.OnIsolation.HOLD);
     }
 
     /** Returns the last logged time at which this standby was complete, or 0. */
@@ -458,7 +478,9 @@ public final class GroupState {
                 custody.epochFloor(),
                 resumedTerm,
                 resumedIndex,
-                peer == null ? 0 : peer.resumedTerm());
+                peer == null ? 0 : peer.resumedTerm(),
+                witnessTerms,
+                peer == null ? 0 : peer.witnessTerms().settingsVersion());
     }
 
     /** See {@link SharedHistory#findLikelyFork}. */
@@ -635,6 +657,8 @@ public final class GroupState {
             }
             case GroupCommand.ConfirmSpec _ -> {}
             case GroupCommand.TakeOver takeOver -> {
+                isHoldSuspended =
+                        !custody.isFailoverTarget(chain.getNewest().snapshot().id());
                 if (custody.current().isStandby()) {
                     lastWriteMillis = SnapshotChain.NEVER;
                     completeUntilMillis = 0;
@@ -666,6 +690,7 @@ public final class GroupState {
                     backups.resendHoldRecords();
                 }
                 custody = beginTransition(editor).applyPeerRecord(observation.peer());
+                isHoldSuspended &= !custody.isFollowedByPeer();
             }
             case GroupCommand.ConfirmAudit confirmation ->
                 unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();
@@ -674,6 +699,7 @@ public final class GroupState {
             case GroupCommand.RuleOutFork(UUID snapshotId) -> ruledOutForkId = snapshotId;
             case GroupCommand.RecordWriteAges _ -> {}
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
+            case GroupCommand.SetWitnessTerms(WitnessTerms terms) -> witnessTerms = terms;
             case GroupCommand.SetTakeoverDamping(TakeoverDamping damping) -> takeoverDamping = damping;
             case GroupCommand.SetEnforcement _, GroupCommand.SetSuspension _ -> {}
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {

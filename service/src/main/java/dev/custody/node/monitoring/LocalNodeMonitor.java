@@ -4,6 +4,7 @@ import dev.custody.api.NodeMonitor;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.MissingReplica;
 import dev.custody.model.Placement;
+import dev.custody.model.WitnessStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,11 @@ public final class LocalNodeMonitor implements NodeMonitor {
     public EnsembleHealth probeEnsemble() {
         List<EnsembleHealth.Member> members = ensembleProbe.probeMembers();
         return new EnsembleHealth(findCacheAgeSeconds(), members);
+    }
+
+    @Override
+    public WitnessStatus getWitnessStatus() {
+        return node.witness().getStatus();
     }
 
     @Override

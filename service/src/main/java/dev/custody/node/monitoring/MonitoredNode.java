@@ -5,6 +5,7 @@ import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.model.NodeId;
 import dev.custody.security.NodeTls;
+import dev.custody.witness.WitnessAgent;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,4 +18,5 @@ public record MonitoredNode(
         EnsembleAccess ensembleAccess,
         GroupClient groupClient,
         ShardInstruments instruments,
-        @Nullable NodeTls tls) {}
+        @Nullable NodeTls tls,
+        WitnessAgent witness) {}

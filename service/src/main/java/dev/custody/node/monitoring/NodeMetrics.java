@@ -2,6 +2,7 @@ package dev.custody.node.monitoring;
 
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.config.ProductVersion;
+import dev.custody.model.WitnessStatus;
 import dev.custody.security.NodeTls;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -56,6 +57,14 @@ final class NodeMetrics {
                 "storage.available.bytes",
                 "The free space of the data directory's file system",
                 node.availableBytes()::getAsLong);
+        for (WitnessStatus.State state : WitnessStatus.State.values()) {
+            registerGauge(
+                    "witness.state",
+                    "1 for the state of this node's contact with the witness",
+                    () -> node.witness().getStatus().state() == state ? 1 : 0,
+                    "state",
+                    SampleGauges.formatLabel(state));
+        }
         NodeTls tls = node.tls();
         if (tls != null) {
             registerGauge(

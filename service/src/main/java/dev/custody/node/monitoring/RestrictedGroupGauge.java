@@ -16,13 +16,15 @@ final class RestrictedGroupGauge {
 
     RestrictedGroupGauge(MeterRegistry registry) {
         gauge = MultiGauge.builder("custody.write.restricted.groups")
-                .description("Groups that this node leads whose writes are paced or held for their RPO")
+                .description(
+                        "Groups that this node leads whose writes are paced or held for their RPO, or held without a lease")
                 .register(registry);
     }
 
     void updateSeries(List<Status> statuses) {
         List<MultiGauge.Row<?>> rows = new ArrayList<>();
-        for (WriteRestriction restriction : List.of(WriteRestriction.PACED, WriteRestriction.HELD)) {
+        for (WriteRestriction restriction :
+                List.of(WriteRestriction.PACED, WriteRestriction.HELD, WriteRestriction.ISOLATED)) {
             Tags tags = Tags.of("restriction", SampleGauges.formatLabel(restriction));
             List<String> names = statuses.stream()
                     .filter(status -> status.writeRestriction() == restriction && !status.deleted())

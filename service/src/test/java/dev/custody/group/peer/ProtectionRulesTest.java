@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.model.Protection;
 import dev.custody.model.WriteRestriction;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -76,6 +77,13 @@ final class ProtectionRulesTest {
                 .doesNotContain(Protection.PROTECTED);
     }
 
+    @Test
+    void reportsIsolationBeforeAHoldForTheObjective() {
+        assertThat(assessCondition(MirrorPhase.SPLIT, PeerContact.State.NO_LINK, 2 * RPO_MILLIS, "bounded isolated")
+                        .restriction())
+                .isEqualTo(WriteRestriction.ISOLATED);
+    }
+
     private static ProtectionRules.Assessment assessCondition(
             MirrorPhase phase, PeerContact.State contact, long ageMillis, String flagNames) {
         List<String> flags = List.of(flagNames.split(" ", -1));
@@ -88,6 +96,7 @@ final class ProtectionRulesTest {
                 RPO_MILLIS,
                 flags.contains("full"),
                 flags.contains("damaged"),
-                flags.contains("pacing")));
+                flags.contains("pacing"),
+                flags.contains("isolated")));
     }
 }

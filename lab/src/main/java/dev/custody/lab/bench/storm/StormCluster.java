@@ -212,6 +212,7 @@ final class StormCluster {
                 parameters.splitMirroring() ? null : false,
                 null,
                 null,
+                null,
                 null);
     }
 

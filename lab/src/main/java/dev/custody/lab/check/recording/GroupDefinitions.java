@@ -51,6 +51,7 @@ final class GroupDefinitions {
                 null,
                 null,
                 workload.usesRecoveryPoints() ? List.of(new GroupFile.Schedule("5s", "10s", null, null)) : null,
+                null,
                 null);
     }
 }

@@ -1,0 +1,106 @@
+package dev.custody.api;
+
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.WitnessChange;
+import dev.custody.control.ChangeScope;
+import dev.custody.control.Region;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.model.Addresses;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.NameLists;
+import dev.custody.model.Placement;
+import dev.custody.model.WitnessStatus;
+import dev.custody.witness.RegionWitness;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Shows, changes and resets the witness. */
+record WitnessRoutes(Region region, GroupCalls calls, NodeMonitor monitor) {
+    private static final String DRY_RUN = "dry_run";
+
+    List<Route> listRoutes() {
+        return List.of(
+                Route.createGet("/v1/witness", _ -> monitor.getWitnessStatus()),
+                Route.createChange(
+                        "/v1/witness",
+                        "change_witness",
+                        call -> changeWitness(call.readBody(WitnessChange.class), call),
+                        DRY_RUN),
+                Route.createChange("/v1/witness/reset", "reset_witness", this::resetWitness, DRY_RUN));
+    }
+
+    private WitnessStatus changeWitness(WitnessChange change, ApiCall call) {
+        if (change.address() != null && !Addresses.isValidAddress(change.address())) {
+            throw ApiException.createInvalidRequest(
+                    "address: \"%s\" is invalid, expected HOST:PORT".formatted(change.address()));
+        }
+        if (change.settingsVersion() < 1) {
+            throw ApiException.createInvalidRequest(
+                    "settings_version: %d must be at least 1".formatted(change.settingsVersion()));
+        }
+        if (region.findRegionPair() == null) {
+            throw new ApiException(
+                    ApiError.Code.NOT_PAIRED,
+                    "region %s is not paired; run `custody region pair`".formatted(region.getName()));
+        }
+        if (change.address() == null) {
+            checkNoGroupHolds();
+        }
+        if (call.getFlag(DRY_RUN)) {
+            applyChange(region.getWitness(), change);
+        } else {
+            region.updateWitness(current -> applyChange(current, change), () -> call.beginChange(ChangeScope.REGION));
+        }
+        return monitor.getWitnessStatus();
+    }
+
+    private RegionWitness applyChange(RegionWitness current, WitnessChange change) {
+        if (change.settingsVersion() > current.getSettingsVersion()) {
+            return RegionWitness.createSettings(change.settingsVersion(), change.address());
+        }
+        if (change.settingsVersion() == current.getSettingsVersion()
+                && Objects.equals(change.address(), current.address())) {
+            return current;
+        }
+        throw new ApiException(
+                ApiError.Code.REFUSED,
+                "settings_version=%d must be above %d, which region %s has; repeat the command"
+                        .formatted(change.settingsVersion(), current.getSettingsVersion(), region.getName()));
+    }
+
+    private void checkNoGroupHolds() {
+        List<String> groupNames =
+                region.listPlacements().stream().map(Placement::groupName).toList();
+        Map<String, GroupReply.Detail> details = calls.readDetails(groupNames, GroupCalls.COMMAND_TIMEOUT);
+        List<String> holdingNames =
+                groupNames.stream().filter(name -> mayHold(details.get(name))).toList();
+        if (!holdingNames.isEmpty()) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "these groups have on_isolation: hold in region %s, or do not answer: %s. Apply on_isolation: continue, and wait until it is mirrored"
+                            .formatted(region.getName(), NameLists.abbreviateNames(holdingNames)));
+        }
+    }
+
+    private static boolean mayHold(GroupReply.@Nullable Detail detail) {
+        return detail == null || (detail.spec() != null && detail.spec().onIsolation() == GroupSpec.OnIsolation.HOLD);
+    }
+
+    private WitnessStatus resetWitness(ApiCall call) {
+        call.checkEmptyBody();
+        call.beginChange(ChangeScope.REGION);
+        WitnessStatus status = monitor.getWitnessStatus();
+        if (status.state() != WitnessStatus.State.AWAITING_PEER && status.state() != WitnessStatus.State.LEASED) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "region %s has no contact with a witness that waits for its peer; see `custody status`"
+                            .formatted(region.getName()));
+        }
+        if (status.state() == WitnessStatus.State.AWAITING_PEER && !call.getFlag(DRY_RUN)) {
+            region.updateWitness(RegionWitness::allowReset, () -> call.beginChange(ChangeScope.REGION));
+        }
+        return status;
+    }
+}

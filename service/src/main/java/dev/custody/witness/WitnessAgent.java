@@ -1,0 +1,160 @@
+package dev.custody.witness;
+
+import dev.custody.model.RegionPair;
+import dev.custody.model.WitnessStatus;
+import dev.custody.model.WitnessStatus.State;
+import dev.custody.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Renews one node's lease at the witness, asks for revocations, and stores the witness's record in the region. All shards
+ * share it, so the public methods are thread-safe, and the traffic does not depend on the number of groups.
+ */
+public final class WitnessAgent {
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+    private static final long NO_DEMAND = -1;
+
+    /** The last reply that granted a lease. {@code peerRevocation} is 0 unless it allows a takeover. */
+    private record Lease(long settingsVersion, long revocation, long peerRevocation, long endMillis) {}
+
+    private final EventLoop loop;
+    private final WitnessStore store;
+    private final WitnessChannel channel;
+    private final Supplier<@Nullable RegionPair> regionPair;
+
+    /** The highest waived revocation of the standbys that have asked since the last request. */
+    private final AtomicLong demand = new AtomicLong(NO_DEMAND);
+
+    private volatile @Nullable Lease lease;
+    private volatile WitnessStatus status = WitnessStatus.NONE;
+    private BooleanSupplier reachesPeer = () -> false;
+
+    /** {@code loop} must have the same monotonic clock as the shards. */
+    public WitnessAgent(
+            EventLoop loop, WitnessStore store, WitnessChannel channel, Supplier<@Nullable RegionPair> regionPair) {
+        this.loop = loop;
+        this.store = store;
+        this.channel = channel;
+        this.regionPair = regionPair;
+    }
+
+    /** Call it on the loop, where {@code linkCheck} then tells whether any node of the peer is reachable. */
+    public void start(BooleanSupplier linkCheck) {
+        reachesPeer = linkCheck;
+        renewLease();
+    }
+
+    public RegionWitness getSettings() {
+        return store.getEntry();
+    }
+
+    /** Returns the time that remains of a lease which follows no later revocation than {@code waivedRevocation}, or 0. */
+    public long measureLeaseMillis(long settingsVersion, long waivedRevocation, long nowMillis) {
+        Lease current = lease;
+        return current != null
+                        && current.settingsVersion() == settingsVersion
+                        && current.revocation() <= waivedRevocation
+                ? Math.max(0, current.endMillis() - nowMillis)
+                : 0;
+    }
+
+    /** Returns whether the peer is under a later revocation than {@code waivedRevocation}, and asks for one if it is not. */
+    public boolean confirmRevocation(long settingsVersion, long waivedRevocation, long nowMillis) {
+        Lease current = lease;
+        if (current != null
+                && current.settingsVersion() == settingsVersion
+                && current.peerRevocation() > waivedRevocation
+                && nowMillis < current.endMillis()) {
+            return true;
+        }
+        demand.accumulateAndGet(waivedRevocation, Math::max);
+        return false;
+    }
+
+    public WitnessStatus getStatus() {
+        RegionWitness entry = store.getEntry();
+        WitnessStatus current = status;
+        if (entry.address() == null) {
+            return describeContact(entry, State.NONE, null);
+        }
+        return current.settingsVersion() == entry.getSettingsVersion()
+                ? current
+                : describeContact(entry, State.UNREACHABLE, "the first request is under way");
+    }
+
+    private void renewLease() {
+        RegionWitness entry = store.getEntry();
+        RegionPair pair = regionPair.get();
+        String address = entry.address();
+        long waivedRevocation = demand.getAndSet(NO_DEMAND);
+        if (address == null || pair == null || !store.hasQuorum()) {
+            status = describeContact(entry, State.NO_QUORUM, null);
+            scheduleRenewal();
+            return;
+        }
+        var request = new WitnessRequest(
+                pair.localRegion(),
+                pair.peerRegion(),
+                entry,
+                reachesPeer.getAsBoolean(),
+                waivedRevocation == NO_DEMAND ? null : waivedRevocation);
+        long requestMillis = loop.getMonotonicMillis();
+        channel.sendRequest(address, request)
+                .whenComplete((reply, failure) -> loop.execute(() -> {
+                    if (failure == null) {
+                        handleReply(request, requestMillis, reply);
+                    } else {
+                        status = describeContact(entry, State.UNREACHABLE, failure.getMessage());
+                        scheduleRenewal();
+                    }
+                }));
+    }
+
+    private void handleReply(WitnessRequest request, long requestMillis, WitnessReply reply) {
+        RegionWitness entry = request.stored();
+        if (reply.refusal() != null) {
+            status = describeContact(entry, State.REFUSED, reply.refusal());
+            scheduleRenewal();
+            return;
+        }
+        WitnessRecord record = reply.record();
+        if (reply.grantsLease()) {
+            lease = new Lease(
+                    record.settingsVersion(),
+                    record.getRevocation(request.region()),
+                    reply.isPeerRevoked() ? record.getRevocation(request.peerRegion()) : 0,
+                    requestMillis + Leases.HOLDER_MILLIS);
+        }
+        RegionWitness merged = entry.mergeReply(reply);
+        status = describeContact(merged, reply.grantsLease() ? State.LEASED : State.AWAITING_PEER, null);
+        if (merged.equals(entry)) {
+            scheduleRenewal();
+            return;
+        }
+        // The witness waits to see the stored copy, so the next request follows at once.
+        loop.runInBackground(() -> store.tryUpdateEntry(current -> current.mergeReply(reply)), isStored -> {
+            if (isStored) {
+                renewLease();
+            } else {
+                scheduleRenewal();
+            }
+        });
+    }
+
+    private void scheduleRenewal() {
+        loop.schedule(RENEWAL_INTERVAL, this::renewLease);
+    }
+
+    private static WitnessStatus describeContact(RegionWitness entry, State state, @Nullable String problem) {
+        return new WitnessStatus(
+                entry.address(),
+                entry.getSettingsVersion(),
+                state,
+                entry.record().revokedRegion(),
+                problem);
+    }
+}

@@ -1,0 +1,23 @@
+package dev.custody.witness;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.model.Stored;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The witness's answer. A lease carries the region's last revocation in {@code record}.
+ *
+ * @param isPeerRevoked whether the requester has stored the peer's last revocation, and no lease has followed it
+ * @param refusal why the witness does not serve the requester at all
+ */
+public record WitnessReply(
+        @Stored("bootId") long bootId,
+        @Stored("record") WitnessRecord record,
+        @Stored("grantsLease") boolean grantsLease,
+        @Stored("isPeerRevoked") boolean isPeerRevoked,
+        @Stored("refusal") @Nullable String refusal) {
+    public WitnessReply {
+        requireNonNull(record, "record");
+    }
+}
