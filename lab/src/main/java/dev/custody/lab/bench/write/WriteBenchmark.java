@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Prepares the disks of a new cluster, and runs every row under every condition. */
@@ -84,7 +85,7 @@ final class WriteBenchmark {
         groups.awaitSettled();
         List<Target> targets = groups.listPrimaryTargets();
         load.fillDisks(targets, parameters.diskBytes());
-        if (parameters.warmUpSeconds() > 0) {
+        if (parameters.warmUpSeconds() > 0 && !parameters.rows().equals(Set.of(Row.FLEET))) {
             warmUp(targets);
         }
         if (parameters.rows().stream().anyMatch(Row::isSustained)) {
