@@ -161,6 +161,9 @@ public final class Shard {
         } else {
             context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(call.groupId(), call.callId()));
         }
+        if (call.request() instanceof GroupRequest.Write write) {
+            write.releaseBlocks();
+        }
     }
 
     private void handleWriteOffer(NodeId sender, GroupMessage.WriteOffer offer) {

@@ -99,6 +99,38 @@ public final class BlockBatch {
         return batch;
     }
 
+    /** Takes ownership of {@code data}, whose blocks get consecutive addresses from 0 on. */
+    public static BlockBatch indexBlocks(BlockBuffer data) {
+        ByteBuffer content = data.getContent();
+        int[] checksums = new int[content.remaining() / BLOCK_BYTES];
+        CRC32C crc = new CRC32C();
+        for (int blockIndex = 0; blockIndex < checksums.length; blockIndex++) {
+            crc.reset();
+            crc.update(content.limit((blockIndex + 1) * BLOCK_BYTES));
+            checksums[blockIndex] = (int) crc.getValue();
+        }
+        return joinParts(
+                encodeIndex(List.of(new Extent(0, checksums.length, false)), checksums, 0)
+                        .array(),
+                data);
+    }
+
+    /** Returns a batch with its own reference to the data blocks, at consecutive addresses from {@code startAddress} on. */
+    public BlockBatch retainAt(long startAddress) {
+        int[] checksums = new int[getDataBlockCount()];
+        Arrays.setAll(checksums, this::getChecksum);
+        var extent = new Extent(startAddress, startAddress + checksums.length, false);
+        return joinParts(encodeIndex(List.of(extent), checksums, 0).array(), retainData());
+    }
+
+    public byte[] copyData() {
+        byte[] copy = new byte[getDataByteCount()];
+        try (BlockBuffer data = retainData()) {
+            data.getContent().get(copy);
+        }
+        return copy;
+    }
+
     /** Returns the length of the encoded form. */
     public static long computeByteCount(long extentCount, long dataBlockCount) {
         return PREFIX_BYTES + extentCount * EXTENT_BYTES + dataBlockCount * (Integer.BYTES + BLOCK_BYTES);

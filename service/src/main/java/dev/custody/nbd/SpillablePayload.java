@@ -3,6 +3,7 @@ package dev.custody.nbd;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.rpc.WritePayload;
+import dev.custody.model.BlockBatch;
 import org.jspecify.annotations.Nullable;
 
 /** A write's data, which moves to a file if the write stalls while others need its memory, and returns when it must be sent. */
@@ -10,6 +11,10 @@ final class SpillablePayload implements WritePayload {
     private final int length;
     private final ShardMemory.Reservation reservation;
     private final SpillDirectory directory;
+
+    /** The data as it was received, until it is needed as an array. Then {@link #data} replaces it. */
+    private @Nullable BlockBatch blocks;
+
     private byte @Nullable [] data;
     private SpillDirectory.@Nullable SpillFile file;
 
@@ -22,8 +27,18 @@ final class SpillablePayload implements WritePayload {
     private boolean isDiscarded;
 
     SpillablePayload(byte[] data, ShardMemory.Reservation reservation, SpillDirectory directory) {
-        this.length = data.length;
+        this(data.length, reservation, directory);
         this.data = data;
+    }
+
+    /** Takes ownership of {@code blocks}. */
+    SpillablePayload(BlockBatch blocks, ShardMemory.Reservation reservation, SpillDirectory directory) {
+        this(blocks.getDataByteCount(), reservation, directory);
+        this.blocks = blocks;
+    }
+
+    private SpillablePayload(int length, ShardMemory.Reservation reservation, SpillDirectory directory) {
+        this.length = length;
         this.reservation = reservation;
         this.directory = directory;
         reservation.setReclaimer(this::spillData);
@@ -36,6 +51,7 @@ final class SpillablePayload implements WritePayload {
 
     @Override
     public byte @Nullable [] tryAcquireData(Runnable newOnLoaded) {
+        moveToArray();
         if (data != null) {
             acquireCount++;
             return data;
@@ -46,6 +62,15 @@ final class SpillablePayload implements WritePayload {
             loadData();
         }
         return null;
+    }
+
+    @Override
+    public @Nullable BlockBatch tryAcquireBlocks() {
+        if (blocks == null) {
+            return null;
+        }
+        acquireCount++;
+        return blocks.retainAt(0);
     }
 
     @Override
@@ -63,6 +88,7 @@ final class SpillablePayload implements WritePayload {
     /** Call it once the write has been answered. */
     void discardPayload() {
         isDiscarded = true;
+        releaseBlocks();
         data = null;
         reservation.clearReclaimer();
         if (!isReadingFile) {
@@ -70,7 +96,24 @@ final class SpillablePayload implements WritePayload {
         }
     }
 
+    private void moveToArray() {
+        if (blocks != null) {
+            data = blocks.copyData();
+            releaseBlocks();
+        }
+    }
+
+    private void releaseBlocks() {
+        if (blocks != null) {
+            blocks.releaseData();
+            blocks = null;
+        }
+    }
+
     private void spillData() {
+        if (acquireCount == 0) {
+            moveToArray();
+        }
         if (data == null || acquireCount > 0 || isWritingFile) {
             return;
         }

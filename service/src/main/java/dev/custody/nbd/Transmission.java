@@ -29,6 +29,8 @@ final class Transmission implements Phase, ShardMemory.Client {
 
     private record ActiveRequest(Request header, ShardMemory.Reservation reservation) {}
 
+    private record IncompleteWrite(ActiveRequest request, IncomingPayload payload) {}
+
     private final ClientConnection connection;
     private final Channel channel;
     private final NettyEventLoop loop;
@@ -39,11 +41,7 @@ final class Transmission implements Phase, ShardMemory.Client {
     private final CoalescedTask flushTask;
     private final CoalescedTask retryTask;
 
-    /** The write whose payload is arriving. */
-    private @Nullable ActiveRequest incompleteWrite;
-
-    private byte[] payload = NO_PAYLOAD;
-    private int receivedPayloadBytes;
+    private @Nullable IncompleteWrite incompleteWrite;
     private int activeRequestCount;
     private int unsentReplyCount;
 
@@ -105,7 +103,7 @@ final class Transmission implements Phase, ShardMemory.Client {
             return true;
         }
         long missingPayloadBytes =
-                incompleteWrite == null ? 0 : incompleteWrite.header().length() - receivedPayloadBytes;
+                incompleteWrite == null ? 0 : incompleteWrite.payload().getMissingBytes();
         scannedBytes = Math.max(scannedBytes, parsedBytes + missingPayloadBytes);
         while (scannedBytes - parsedBytes + Request.HEADER_BYTES <= input.readableBytes()) {
             Request request = Request.decodeHeader(input, input.readerIndex() + (int) (scannedBytes - parsedBytes));
@@ -175,35 +173,27 @@ final class Transmission implements Phase, ShardMemory.Client {
             executeWithoutPayload(active);
             startDraining();
         } else {
-            incompleteWrite = active;
-            payload = request.isOversized() ? NO_PAYLOAD : new byte[(int) request.length()];
-            receivedPayloadBytes = 0;
+            incompleteWrite = new IncompleteWrite(active, new IncomingPayload(request, loop));
         }
         return Step.CONTINUE;
     }
 
-    private Step parsePayload(ActiveRequest active, ByteBuf input) {
-        Request request = active.header();
-        int byteCount = Math.min(input.readableBytes(), (int) request.length() - receivedPayloadBytes);
-        if (byteCount == 0) {
+    private Step parsePayload(IncompleteWrite write, ByteBuf input) {
+        if (!input.isReadable()) {
             return Step.NEED_INPUT;
         }
-        if (request.isOversized()) {
-            input.skipBytes(byteCount);
-        } else {
-            input.readBytes(payload, receivedPayloadBytes, byteCount);
-        }
-        receivedPayloadBytes += byteCount;
+        write.payload().readBytes(input);
         progressCount++;
-        if (receivedPayloadBytes == request.length()) {
-            executeWrite(active, payload);
-            clearIncompleteWrite();
+        if (write.payload().getMissingBytes() == 0) {
+            incompleteWrite = null;
+            executeWrite(
+                    write.request(),
+                    write.payload().finishPayload(write.request().reservation(), spillDirectory));
         }
         return Step.CONTINUE;
     }
 
-    private void executeWrite(ActiveRequest request, byte[] data) {
-        var spillable = new SpillablePayload(data, request.reservation(), spillDirectory);
+    private void executeWrite(ActiveRequest request, SpillablePayload spillable) {
         executeCommand(request, spillable, reply -> {
             spillable.discardPayload();
             sendReply(request, reply);
@@ -264,17 +254,13 @@ final class Transmission implements Phase, ShardMemory.Client {
     private void startDraining() {
         draining = true;
         memory.closeAccount();
-        ActiveRequest truncatedWrite = incompleteWrite;
+        IncompleteWrite truncatedWrite = incompleteWrite;
         if (truncatedWrite != null) {
-            clearIncompleteWrite();
-            finishRequest(truncatedWrite);
+            incompleteWrite = null;
+            truncatedWrite.payload().discardData();
+            finishRequest(truncatedWrite.request());
         }
         closeIfDrained();
-    }
-
-    private void clearIncompleteWrite() {
-        incompleteWrite = null;
-        payload = NO_PAYLOAD;
     }
 
     private void closeIfDrained() {

@@ -2,6 +2,8 @@ package dev.custody.nbd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.io.IOException;
@@ -54,6 +56,27 @@ final class SpillablePayloadTest {
             assertThat(firstWrite.tryAcquireData(() -> {})).isEqualTo(DATA);
             firstWrite.releaseData();
         }
+    }
+
+    @Test
+    void recyclesAPooledBufferOnceItIsSpilledAndNoLongerBeingSent() {
+        byte[] data = new byte[64 << 10];
+        scheduler.getRandom().nextBytes(data);
+        BlockBuffer buffer = loop.allocateBuffer(data.length);
+        buffer.getContent().put(data);
+        var payload = new SpillablePayload(BlockBatch.indexBlocks(buffer), reserveMemory(), directory);
+        BlockBatch sentBlocks = payload.tryAcquireBlocks();
+        payload.releaseData();
+
+        startWrites(5);
+
+        assertThat(payload.tryAcquireBlocks()).isNull();
+        assertThat(sentBlocks.copyData()).isEqualTo(data);
+        sentBlocks.releaseData();
+        assertThat(scheduler.getBuffers().countOpenBuffers()).isZero();
+        assertThat(payload.tryAcquireData(() -> {})).isNull();
+        scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(payload.tryAcquireData(() -> {})).isEqualTo(data);
     }
 
     @Test

@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -40,7 +42,7 @@ final class CombinedWritesTest {
             pair.north.awaitReply(GROUP_NAME, new GroupRequest.Attach(GroupOracle.DISK_NAMES.getLast(), null, null));
     private final byte[] expectedData = new byte[DISK_BYTES];
     private final List<CompletableFuture<GroupReply.Written>> replies = new ArrayList<>();
-    private final Set<Long> entryIndexes = new HashSet<>();
+    private final Map<Long, Integer> dataBytesByEntryIndex = new TreeMap<>();
     private final Set<Integer> stripeIndexes = new HashSet<>();
 
     CombinedWritesTest() {
@@ -57,7 +59,7 @@ final class CombinedWritesTest {
         }
 
         awaitAndVerifyWrites();
-        assertThat(entryIndexes).hasSize(1);
+        assertThat(dataBytesByEntryIndex).hasSize(1);
         assertThat(stripeIndexes).containsExactly(0);
     }
 
@@ -69,7 +71,7 @@ final class CombinedWritesTest {
         sendWrite(5 * BLOCK_BYTES, BLOCK_BYTES);
 
         awaitAndVerifyWrites();
-        assertThat(entryIndexes).hasSize(2);
+        assertThat(dataBytesByEntryIndex).hasSize(2);
     }
 
     @Test
@@ -99,7 +101,7 @@ final class CombinedWritesTest {
         }
 
         awaitAndVerifyWrites();
-        assertThat(entryIndexes).hasSize(1);
+        assertThat(dataBytesByEntryIndex).hasSize(1);
     }
 
     @Test
@@ -108,6 +110,16 @@ final class CombinedWritesTest {
 
         awaitAndVerifyWrites();
         assertThat(stripeIndexes).containsExactly(1);
+    }
+
+    @Test
+    void storesTheZeroBlocksOfALargeWriteAsARange() {
+        sendWrite(0, 1 << 20);
+        Arrays.fill(expectedData, BLOCK_BYTES, 1 << 20, (byte) 0);
+        replies.add(sendRequest(2, 0, Arrays.copyOf(expectedData, 1 << 20)));
+
+        awaitAndVerifyWrites();
+        assertThat(dataBytesByEntryIndex.values()).containsExactly(1 << 20, BLOCK_BYTES);
     }
 
     @Test
@@ -143,7 +155,7 @@ final class CombinedWritesTest {
         var random = new SplittableRandom(seed);
         for (int index = 0; index < 100; index++) {
             int alignment = random.nextInt(8) == 0 ? 512 : BLOCK_BYTES;
-            int maxLength = random.nextInt(50) == 0 ? 3 << 19 : 16 << 10;
+            int maxLength = random.nextInt(50) == 0 ? 3 << 19 : random.nextInt(10) == 0 ? 256 << 10 : 16 << 10;
             sendWrite(
                     random.nextInt((512 << 10) / alignment) * alignment,
                     (1 + random.nextInt(maxLength / alignment)) * alignment);
@@ -184,7 +196,8 @@ final class CombinedWritesTest {
                     append.entries().stream()
                             .filter(entry -> entry.blocks() != null)
                             .forEach(entry -> {
-                                entryIndexes.add(entry.index());
+                                dataBytesByEntryIndex.put(
+                                        entry.index(), entry.blocks().getDataByteCount());
                                 stripeIndexes.add(batch.stripeIndex());
                             });
                 }

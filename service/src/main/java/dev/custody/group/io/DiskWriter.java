@@ -104,8 +104,8 @@ public final class DiskWriter {
         }
         // Started on arrival, so that the reads of all queued writes run concurrently.
         PartialBlockPrefetch prefetch = PartialBlockPrefetch.startIfUnaligned(context, request);
-        combiner.addWrite(
-                new QueuedWrite(new QueuedWrite.Call(request, prefetch, respond, retryLater), grant, this::tryWrite));
+        combiner.addWrite(new QueuedWrite(
+                new QueuedWrite.Call(request.retainBlocks(), prefetch, respond, retryLater), grant, this::tryWrite));
     }
 
     /** A write that would be refused needs no admission. */
@@ -255,7 +255,7 @@ public final class DiskWriter {
     }
 
     private @Nullable DiskError checkWrite(GroupRequest.Write request, WriterState writer) {
-        if (request.data() != null && request.data().length != request.length()) {
+        if (!request.hasValidLength()) {
             return DiskError.OUT_OF_RANGE;
         }
         DiskError error = checkWritable(request.attachment(), request.offset(), request.length());
@@ -276,7 +276,7 @@ public final class DiskWriter {
     /** Logs and answers {@code first} and the writes that share its entry, or returns why {@code first} is refused. */
     private @Nullable DiskError proposeWrites(QueuedWrite first) {
         GroupRequest.Write request = first.getRequest();
-        if (request.data() != null) {
+        if (!request.isZeroing()) {
             if (!context.getLog().requestSpace(request.length()) || new PointSpace(context).refusesGrowth()) {
                 return DiskError.NO_SPACE;
             }
@@ -289,7 +289,7 @@ public final class DiskWriter {
         } catch (CorruptDataException exception) {
             return context.reportCorruption(exception);
         }
-        if (request.data() == null && !requestSpaceForPartialBlocks(blocks)) {
+        if (request.isZeroing() && !requestSpaceForPartialBlocks(blocks)) {
             return DiskError.NO_SPACE;
         }
         cancelOlderHandover(request.attachment());
@@ -298,7 +298,7 @@ public final class DiskWriter {
             int dataBytes = write.getRequest().countDataBytes();
             rateLimiter.chargeRequest(dataBytes);
             // Zeroes cross the link as a range, and a smaller write as a whole block.
-            lag.chargeWrite(request.data() == null ? 0 : Math.max(BLOCK_BYTES, dataBytes));
+            lag.chargeWrite(request.isZeroing() ? 0 : Math.max(BLOCK_BYTES, dataBytes));
         }
         context.propose(
                 new GroupCommand.WriteBlocks(
@@ -315,7 +315,11 @@ public final class DiskWriter {
     }
 
     private BlockBatch encodeWrites(List<QueuedWrite> writes) {
-        int diskNumber = writes.getFirst().getRequest().attachment().diskNumber();
+        GroupRequest.Write first = writes.getFirst().getRequest();
+        int diskNumber = first.attachment().diskNumber();
+        if (first.blocks() != null && !WriteEncoder.mayHaveZeroBlock(first.blocks())) {
+            return first.blocks().retainAt(Blocks.toAddress(diskNumber, first.offset()));
+        }
         List<QueuedWrite> sortedWrites = new ArrayList<>(writes);
         sortedWrites.sort(Comparator.comparingLong(write -> write.getRequest().offset()));
         var encoder = new WriteEncoder(diskNumber);
@@ -324,7 +328,7 @@ public final class DiskWriter {
             encoder.addWrite(
                     request.offset(),
                     request.length(),
-                    request.data(),
+                    request.readData(),
                     offset -> isBlockReplaced(request, offset)
                             ? new byte[BLOCK_BYTES]
                             : requireNonNull(write.getCall().prefetch())

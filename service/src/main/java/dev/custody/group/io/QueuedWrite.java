@@ -78,6 +78,9 @@ final class QueuedWrite implements AdmissionQueue.Write {
 
     /** The write then leaves the queue without another attempt. */
     void endWait() {
+        if (call != null) {
+            call.request().releaseBlocks();
+        }
         call = null;
         successor = null;
         if (grant != null) {

@@ -44,14 +44,14 @@ final class WriteCombiner {
     /** Returns the admitted write {@code first}, followed by the waiting writes that may join its entry. */
     List<QueuedWrite> collectWrites(QueuedWrite first, Predicate<GroupRequest.Write> isValid) {
         QueuedWrite next = first.findSuccessor();
-        if (next == null || !hasWholeBlocks(first) || needsSeparateAdmission()) {
+        if (next == null || !isSmallAlignedWrite(first) || needsSeparateAdmission()) {
             return List.of(first);
         }
         List<QueuedWrite> writes = new ArrayList<>(List.of(first));
         long remainingBytes = Math.min(MAX_COMBINED_BYTES, context.getLog().getMinAvailableBytes())
                 - first.getRequest().length();
         while (next != null
-                && hasWholeBlocks(next)
+                && isSmallAlignedWrite(next)
                 && next.getRequest().length() <= remainingBytes
                 && continuesWrites(writes, next.getRequest())
                 && isValid.test(next.getRequest())) {
@@ -69,7 +69,8 @@ final class WriteCombiner {
                 || lag.computeRestriction() != WriteRestriction.NONE;
     }
 
-    private static boolean hasWholeBlocks(QueuedWrite write) {
+    /** A larger one has {@code blocks} instead of {@code data}. */
+    private static boolean isSmallAlignedWrite(QueuedWrite write) {
         return write.getRequest().data() != null && write.getCall().prefetch() == null;
     }
 

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class WriteEncoder {
     private static final byte[] ZERO_BLOCK = new byte[BLOCK_BYTES];
 
+    private static final int ZERO_CHECKSUM = BlockBatch.computeChecksum(ZERO_BLOCK, 0);
+
     private record DataBlock(byte[] source, int offset) {}
 
     private final int diskNumber;
@@ -29,6 +32,11 @@ final class WriteEncoder {
 
     WriteEncoder(int diskNumber) {
         this.diskNumber = diskNumber;
+    }
+
+    static boolean mayHaveZeroBlock(BlockBatch blocks) {
+        return IntStream.range(0, blocks.getDataBlockCount())
+                .anyMatch(index -> blocks.getChecksum(index) == ZERO_CHECKSUM);
     }
 
     /**

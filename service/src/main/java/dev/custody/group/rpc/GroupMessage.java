@@ -27,6 +27,11 @@ public sealed interface GroupMessage extends Message {
         public Flow getFlow() {
             return request instanceof GroupRequest.Write ? new Flow(TrafficClass.FOREGROUND, groupId) : Flow.CONTROL;
         }
+
+        @Override
+        public @Nullable BlockBatch getDetachedBlocks() {
+            return request instanceof GroupRequest.Write write ? write.blocks() : null;
+        }
     }
 
     @Wire(3)

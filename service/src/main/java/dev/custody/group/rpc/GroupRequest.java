@@ -1,6 +1,9 @@
 package dev.custody.group.rpc;
 
 import dev.custody.mirror.Layout;
+import dev.custody.model.BlockBatch;
+import dev.custody.model.BlockBuffer;
+import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
 import dev.custody.model.DiskSource;
 import dev.custody.model.GroupSpec;
@@ -363,6 +366,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * Writes {@code data}, or {@code length} zeroes if it is null, atomically and at any alignment. A session's writes
      * are numbered from 1 without gaps, and each takes effect once, in that order. After any error the session's later
      * writes never complete: cancel them and open a new session.
+     *
+     * @param blocks replaces {@code data} with a buffer that the primary logs without a copy; its addresses are ignored
      */
     @Wire(19)
     record Write(
@@ -371,20 +376,70 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) long sequence,
             @Wire(4) long offset,
             @Wire(5) long length,
-            @Wire(6) byte @Nullable [] data)
+            @Wire(6) byte @Nullable [] data,
+            @Wire(7) @Nullable BlockBatch blocks)
             implements GroupRequest<GroupReply.Written> {
+        /** A smaller write is copied anyway, into the entry that it shares with others. */
+        private static final int MIN_BLOCKS_BYTES = 64 << 10;
+
         /** What a node may have unanswered for one group without a {@link GroupMessage.WriteGrant}. */
         public static final int STANDING_CREDIT_BYTES = 256 << 10;
 
         /** Identifies a write within its group. */
         public record Id(@Wire(1) long sessionId, @Wire(2) long sequence) {}
 
+        public Write(
+                Attachment attachment,
+                long sessionId,
+                long sequence,
+                long offset,
+                long length,
+                byte @Nullable [] data) {
+            this(attachment, sessionId, sequence, offset, length, data, null);
+        }
+
+        /** Returns whether the data of such a write may travel as {@code blocks}. */
+        public static boolean allowsBlocks(long offset, long length) {
+            return offset % Blocks.BLOCK_BYTES == 0
+                    && length % Blocks.BLOCK_BYTES == 0
+                    && length >= MIN_BLOCKS_BYTES
+                    && length <= BlockBuffer.MAX_POOLED_BYTES;
+        }
+
         public Id getId() {
             return new Id(sessionId, sequence);
         }
 
         public int countDataBytes() {
-            return data == null ? 0 : data.length;
+            return blocks != null ? blocks.getDataByteCount() : data == null ? 0 : data.length;
+        }
+
+        public boolean isZeroing() {
+            return data == null && blocks == null;
+        }
+
+        public boolean hasValidLength() {
+            return isZeroing() || (countDataBytes() == length && (blocks == null || allowsBlocks(offset, length)));
+        }
+
+        /** Returns the data in either form as an array, or null for zeroes. */
+        public byte @Nullable [] readData() {
+            return blocks == null ? data : blocks.copyData();
+        }
+
+        /** Returns the write with its own reference to {@code blocks}. That of a message ends with its handler. */
+        public Write retainBlocks() {
+            return blocks == null ? this : withBlocks(blocks.retainAt(0));
+        }
+
+        public void releaseBlocks() {
+            if (blocks != null) {
+                blocks.releaseData();
+            }
+        }
+
+        public Write withBlocks(BlockBatch newBlocks) {
+            return new Write(attachment, sessionId, sequence, offset, length, null, newBlocks);
         }
 
         public Write withData(byte @Nullable [] newData) {

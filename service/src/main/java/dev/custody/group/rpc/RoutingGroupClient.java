@@ -100,7 +100,7 @@ public final class RoutingGroupClient implements GroupClient {
     private void startCall(
             UUID groupId, GroupRequest<?> request, Duration timeout, CompletableFuture<GroupReply> future) {
         if (request instanceof GroupRequest.Write write) {
-            byte[] data = write.data();
+            byte[] data = write.readData();
             startWrite(
                     groupId, write.withData(null), data == null ? null : WritePayload.wrapData(data), timeout, future);
             return;

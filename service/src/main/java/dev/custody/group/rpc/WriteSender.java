@@ -1,6 +1,7 @@
 package dev.custody.group.rpc;
 
 import dev.custody.group.rpc.GroupMessage.WriteOffer;
+import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.Catalog;
@@ -233,22 +234,38 @@ final class WriteSender {
             return false;
         }
         WritePayload payload = write.payload;
-        byte[] data = payload == null ? null : payload.tryAcquireData(this::sendGrantedWrites);
-        if (payload != null && data == null) {
+        GroupRequest.Write request = payload == null ? write.header : tryAttachData(write.header, payload);
+        if (request == null) {
             return false;
         }
         unsentWrites.remove(write.callId);
         write.state = State.SENT;
         write.round++;
         write.timer.restartTimer(route, loop.getMonotonicMillis());
-        var call = new GroupMessage.Call(groupId, write.callId, write.header.withData(data));
+        var call = new GroupMessage.Call(groupId, write.callId, request);
         network.send(route.nodeName(), call);
+        if (!route.nodeName().equals(network.getLocalNode().name())) {
+            // A local primary receives this very batch, and releases it.
+            request.releaseBlocks();
+        }
         if (payload != null && write.standingCreditNode == null) {
             network.runAfterSent(route.nodeName(), call.getFlow(), payload::releaseData);
         } else if (payload != null) {
             payload.releaseData();
         }
         return true;
+    }
+
+    /** Returns null while the data is being loaded. */
+    private GroupRequest.@Nullable Write tryAttachData(GroupRequest.Write header, WritePayload payload) {
+        BlockBatch blocks = GroupRequest.Write.allowsBlocks(header.offset(), payload.getLength())
+                ? payload.tryAcquireBlocks()
+                : null;
+        if (blocks != null) {
+            return header.withBlocks(blocks);
+        }
+        byte[] data = payload.tryAcquireData(this::sendGrantedWrites);
+        return data == null ? null : header.withData(data);
     }
 
     private boolean takeStandingCredit(PendingWrite write, String nodeName) {
