@@ -41,6 +41,21 @@ testPage('declares and cancels a handover', 'groups?id=billing', async (page) =>
   await waitForText(page, 'Handover to north-2 cancelled');
 });
 
+testPage('draws the lag, and keeps a breach after it has ended', 'groups?id=ledger', async (page) => {
+  await cluster.createGroups([{ name: 'ledger', rpo: '1s' }]);
+  await cluster.runJob('north', 'pause_mirror', ['ledger']);
+  await cluster.writeDisks([{ region: 'north', group: 'ledger', byteCount: 4096 }]);
+  await waitForText(page, 'Breach in north at');
+  await cluster.runJob('north', 'resume_mirror', ['ledger']);
+  await cluster.runCommand('group', 'wait', 'ledger', '--for', 'protected');
+
+  await page.reload();
+
+  await page.getByRole('list', { name: 'Breaches' }).getByText(': paused').scrollIntoViewIfNeeded();
+  assert.notEqual(await page.locator('.lag-chart .breach').count(), 0);
+  await saveScreenshots(page, 'lag');
+});
+
 testPage('names a failed dependency, and overrides it', 'groups?id=web', async (page) => {
   const brokenServer = { ...server, disks: [] };
   const storage = { name: 'storage', disks: server.disks };

@@ -108,6 +108,11 @@ export class RegionClient {
     return this.#findItem('groups', name, '/history');
   }
 
+  /** @param {string} name @returns {Promise<Schema<'RpoHistoryList'>>} */
+  queryRpoHistory(name) {
+    return this.#callApi('/reports/rpo?ignore_missing=true', { names: [name] });
+  }
+
   /** @returns {Promise<Schema<'BackupList'>>} */
   listBackups() {
     return this.#callApi('/backups');

@@ -31,6 +31,7 @@ import { describeEmptyList, listIncompleteRegions } from '../model/polls.js';
 import { buildTimeline, isTruncated, MAX_EVENT_COUNT } from '../model/timeline.js';
 import { formatLink } from '../routes.js';
 import { createBackupProposal } from './backup-proposals.js';
+import { LagChart } from './lag-chart.js';
 import { RecoveryPoints } from './recovery-points.js';
 
 /** @import { Group } from '../model/fleet.js' */
@@ -110,6 +111,7 @@ function GroupContent({ session, group, reports, regions, incompleteRegions }) {
         ),
       }),
     ),
+    h(LagChart, { session, name }),
     h(RecoveryPoints, { session, name, details: reports }),
     h(
       'div',

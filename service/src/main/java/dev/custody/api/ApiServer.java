@@ -89,6 +89,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new GroupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new AttachmentRoutes(region, attachments).listRoutes());
         routes.addAll(new ServerRoutes(region, finder, calls).listRoutes());
+        routes.addAll(new ReportRoutes(region, finder, calls).listRoutes());
         routes.addAll(new VerifyRoutes(finder, calls).listRoutes());
         routes.addAll(new JobRoutes(region, finder, calls, jobStore, settings.maxHoldDuration()).listRoutes());
         routes.addAll(new BackupRoutes(region, finder, calls).listRoutes());

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class CallerScope {
     /** Any other route acts on the whole region, so a new one is closed to limited tokens until it is listed here. */
     private static final Pattern LIMITED_ROUTES = Pattern.compile(
-            "/v1/(caller|change-count|openapi.yaml|region|status|nodes|drills|servers|attachments|audit|groups(/query|/apply|/\\{name}.*)?|(backups|jobs)(/.*)?)");
+            "/v1/(caller|change-count|openapi.yaml|region|status|nodes|drills|servers|attachments|audit|reports/r[pt]o|groups(/query|/apply|/\\{name}.*)?|(backups|jobs)(/.*)?)");
 
     private static final ScopedValue<GroupPatterns> GROUPS = ScopedValue.newInstance();
 
@@ -39,9 +39,7 @@ final class CallerScope {
 
     /** A drill belongs to its group. */
     static boolean allowsGroup(String groupName) {
-        return getGroups()
-                .allowsGroup(
-                        Names.isDrillName(groupName) ? groupName.substring(0, groupName.lastIndexOf('.')) : groupName);
+        return getGroups().allowsGroup(Names.removeDrillSuffix(groupName));
     }
 
     static void checkGroup(@Nullable String groupName) {

@@ -6,6 +6,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.StateSize;
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
+import dev.custody.model.RpoHistory;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -174,6 +175,10 @@ final class GroupCalls {
 
     /** A detail's size is known only from its reply, and a request that reads thousands of them holds them all. */
     private static void chargeReply(GroupReply reply) {
+        if (reply instanceof GroupReply.RpoRecord(RpoHistory history)) {
+            RequestMemory.addOutput(BYTES_PER_DETAIL_ENTRY
+                    * (history.breaches().size() + history.recorded().size()));
+        }
         if (reply instanceof GroupReply.Detail detail) {
             long specBytes = Stream.concat(
                             Stream.ofNullable(detail.spec()),

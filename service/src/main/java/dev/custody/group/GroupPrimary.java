@@ -34,6 +34,7 @@ import dev.custody.group.io.WriteCredits;
 import dev.custody.group.io.WriterRegistration;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.LagControl;
+import dev.custody.group.peer.RpoRecorder;
 import dev.custody.group.peer.WriteTimes;
 import dev.custody.group.primary.OtherGroups;
 import dev.custody.group.primary.PrimaryContext;
@@ -83,6 +84,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final GroupMirror mirror;
     private final LagControl lag;
     private final ServerControl servers;
+    private final RpoRecorder rpoRecorder;
     private final ServerStartup startup;
     private final ServerStartWaiter startWaiter;
     private final CustodyCommands commands;
@@ -134,6 +136,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.readiness(),
                 shard.context().servers().getHooks(),
                 this::requestAdvance);
+        this.rpoRecorder = new RpoRecorder(context, mirror);
         this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
         this.commands = new CustodyCommands(context, mirror, servers, shard.branchBudget());
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
@@ -365,6 +368,14 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.ApplySpec apply -> specs.applySpec(apply, respond);
             case GroupRequest.AwaitServers await -> startWaiter.awaitServers(await, respond);
             case GroupRequest.GetReadiness query -> startup.answerQuery(query, respond);
+            case GroupRequest.GetRpoHistory query -> {
+                var reply =
+                        new GroupReply.RpoRecord(rpoRecorder.describeHistory().selectSince(query.sinceMillis()));
+                context.publish(() -> respond.accept(reply));
+            }
+            case GroupRequest.FindTimeline query ->
+                log.runUnderLease(() -> respond.accept(new GroupReply.Timeline(
+                        context.getCommitted().getTimelines().findLatest(query.requestId()))));
             case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
             case GroupRequest.PrioritizeResync priority -> resyncs.setPriority(priority, respond);
             case GroupRequest.GetResyncProgress progress ->
@@ -441,6 +452,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             mirror.advance(nowMillis);
         }
         lag.advance(nowMillis);
+        rpoRecorder.advance(nowMillis);
         stallDetector.sampleProgress(nowMillis);
         // A restore in place checks the peer and the clients after its servers have stopped, which must not restart
         // meanwhile.

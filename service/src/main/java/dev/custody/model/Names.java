@@ -57,6 +57,10 @@ public final class Names {
         return groupName + DRILL_SUFFIX;
     }
 
+    public static String removeDrillSuffix(String groupName) {
+        return isDrillName(groupName) ? groupName.substring(0, groupName.length() - DRILL_SUFFIX.length()) : groupName;
+    }
+
     public static boolean isDrillName(String groupName) {
         return groupName.endsWith(DRILL_SUFFIX);
     }

@@ -431,6 +431,33 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/RangeDigest'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/reports/rpo:
+    post:
+      operationId: queryRpoHistories
+      summary: This region's record of how far the selected groups' standbys were behind
+      description: A region records only while it holds custody. A time that neither region has recorded is unknown.
+      parameters:
+        - $ref: '#/components/parameters/IgnoreMissing'
+        - {name: since_millis, in: query, description: Omit the periods and breaches that ended earlier, schema: {type: integer, format: int64}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/GroupSelection'}}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/RpoHistoryList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/reports/rto:
+    get:
+      operationId: listTimelines
+      summary: This region's part in a failover, takeover or drill, for each group
+      parameters:
+        - {name: request_id, in: query, required: true, description: The ID `automatic` selects each group's latest automatic takeover, schema: {type: string}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/TimelineList'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/servers:
     get:
       operationId: listServers
@@ -1374,6 +1401,82 @@ components:
       properties:
         dry_run: {type: boolean}
         server: {$ref: '#/components/schemas/ServerStatus'}
+    RpoHistoryList:
+      type: object
+      properties:
+        region: {type: string}
+        time_millis: {type: integer, format: int64}
+        groups: {type: array, items: {$ref: '#/components/schemas/RpoHistoryList.Entry'}}
+        unavailable_groups: {type: array, items: {type: string}}
+    RpoHistoryList.Entry:
+      type: object
+      properties:
+        group: {type: string}
+        rpo_millis: {type: [integer, 'null'], format: int64}
+        history: {$ref: '#/components/schemas/RpoHistory'}
+    RpoHistory:
+      description: The group was within its RPO in the recorded periods, except during the breaches
+      type: object
+      properties:
+        recorded: {type: array, items: {$ref: '#/components/schemas/RpoHistory.Period'}}
+        breaches: {type: array, items: {$ref: '#/components/schemas/RpoHistory.Breach'}}
+        lag: {type: array, items: {$ref: '#/components/schemas/RpoHistory.LagSeries'}}
+    RpoHistory.Period:
+      type: object
+      properties:
+        start_millis: {type: integer, format: int64}
+        end_millis: {type: integer, format: int64}
+    RpoHistory.Breach:
+      description: With a `merged_count` above 1, it stands for that many breaches and the times between them
+      type: object
+      properties:
+        start_millis: {type: integer, format: int64}
+        end_millis: {type: integer, format: int64}
+        max_age_millis: {type: integer, format: int64}
+        rpo_millis: {type: integer, format: int64}
+        causes: {type: array, items: {$ref: '#/components/schemas/RpoHistory.Cause'}}
+        merged_count: {type: integer}
+    RpoHistory.Cause:
+      type: string
+      enum: [peer_unreachable, split, resyncing, seeding, paused, standby_full, source_damaged, no_common_snapshot, unavailable, slow_transfer]
+    RpoHistory.LagSeries:
+      description: The highest age of an unmirrored write in consecutive buckets, up to the last that is not 0
+      type: object
+      properties:
+        bucket_millis: {type: integer, format: int64}
+        max_bucket_count: {type: integer}
+        start_millis: {type: integer, format: int64}
+        max_ages_millis: {type: array, items: {type: integer, format: int64}}
+    TimelineList:
+      type: object
+      properties:
+        region: {type: string}
+        groups: {type: array, items: {$ref: '#/components/schemas/TimelineList.Entry'}}
+        unavailable_groups: {type: array, items: {type: string}}
+    TimelineList.Entry:
+      type: object
+      properties:
+        group: {type: string}
+        timeline: {$ref: '#/components/schemas/RecoveryTimeline'}
+    RecoveryTimeline:
+      description: A time is null for a step that has not happened in this region
+      type: object
+      properties:
+        request_id: {type: string}
+        epoch: {type: integer, format: int64}
+        job_dependencies: {type: array, items: {type: string}}
+        snapshot_age_millis: {type: [integer, 'null'], format: int64}
+        stop_millis: {type: [integer, 'null'], format: int64}
+        release_millis: {type: [integer, 'null'], format: int64}
+        active_millis: {type: [integer, 'null'], format: int64}
+        startup: {$ref: '#/components/schemas/RecoveryTimeline.Startup'}
+    RecoveryTimeline.Startup:
+      type: object
+      properties:
+        start_millis: {type: [integer, 'null'], format: int64}
+        ready_millis: {type: [integer, 'null'], format: int64}
+        pending_hooks: {type: array, items: {type: string}}
+        notes: {type: array, items: {type: string}}
     ServerCondition.State:
       type: string
       enum: [pending, failed, crashed, paused, stopped, unknown, waiting, blocked]

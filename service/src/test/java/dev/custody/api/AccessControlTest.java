@@ -37,6 +37,7 @@ class AccessControlTest {
                         "/v1/login/token",
                         "/v1/groups/query",
                         "/v1/backups/query",
+                        "/v1/reports/rpo",
                         "/v1/groups/{name}/pins",
                         "/v1/groups/{name}/digest",
                         "/v1/groups/{name}/servers/{server}/logs");

@@ -51,11 +51,18 @@ class LimitedTokenTest {
             "/v1/health",
             "/v1/ready");
     private static final Map<String, String> BODIES = Map.of(
-            "/v1/groups/query", "{'names': ['payroll']}",
-            "/v1/backups/query", "{'names': ['payroll']}",
-            "/v1/groups/apply", "{'groups': [%s]}".formatted(ApiFixture.formatGroup("payroll", "north", "2GiB")),
-            "/v1/jobs", "{'request_id': 'new', 'action': 'release', 'groups': {'names': ['web-1', 'payroll']}}",
-            "/v1/jobs/{request_id}/priority", "{'priority': 1}");
+            "/v1/groups/query",
+            "{'names': ['payroll']}",
+            "/v1/backups/query",
+            "{'names': ['payroll']}",
+            "/v1/reports/rpo",
+            "{'names': ['payroll']}",
+            "/v1/groups/apply",
+            "{'groups': [%s]}".formatted(ApiFixture.formatGroup("payroll", "north", "2GiB")),
+            "/v1/jobs",
+            "{'request_id': 'new', 'action': 'release', 'groups': {'names': ['web-1', 'payroll']}}",
+            "/v1/jobs/{request_id}/priority",
+            "{'priority': 1}");
 
     @AutoClose
     private final ApiFixture api = new ApiFixture();

@@ -23,6 +23,7 @@ public final class ServiceCommands implements CommandProvider {
                 NodeCommands.class,
                 RegionCommands.class,
                 ReleaseCommand.class,
+                ReportCommands.class,
                 ResyncCommand.class,
                 ServerCommands.class,
                 StatusCommand.class,

@@ -3,7 +3,9 @@ package dev.custody.lab.acceptance;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.Json;
 import dev.custody.cli.ExitCode;
 import dev.custody.config.YamlFiles;
 import dev.custody.lab.harness.CommandOutput;
@@ -17,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -49,7 +52,7 @@ class OrderedRecoveryIT {
         assertThat(runApply(Map.of("ldap", "web")).stderr()).contains("cycle: db -> ldap -> web -> db");
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
 
-        cluster.runCustody("drill", "start", "db", "web", "--start-servers", "--yes")
+        cluster.runCustody("drill", "start", "db", "web", "--start-servers", "--yes", "--request-id", "rehearsal")
                 .assertSuccess();
         cluster.runCustody("drill", "stop", "--all", "--yes").assertSuccess();
         assertThat(pollEvents())
@@ -79,9 +82,12 @@ class OrderedRecoveryIT {
                         .content()
                         .contains("south db.drill true", "south web false move main south-"));
 
+        checkReports();
+
         Files.createFile(cluster.getWorkingDirectory().resolve("broken-ldap"));
         cluster.runCustody("group", "wait", "--all", "--for", "protected").assertSuccess();
-        CommandOutput failure = cluster.runCustody("failover", "--all", "--to", "north", "--yes");
+        CommandOutput failure =
+                cluster.runCustody("failover", "--all", "--to", "north", "--yes", "--request-id", "back");
         assertThat(failure.exitCode()).isEqualTo(ExitCode.ERROR);
         assertThat(failure.stdout()).contains("start_after ldap: server main", "exit code 3: no quorum");
         assertThat(cluster.runCustody("status").stdout()).contains("start_after db -> ldap: server main");
@@ -90,6 +96,35 @@ class OrderedRecoveryIT {
         cluster.runCustody("server", "start", "web").assertSuccess();
         assertThat(pollEvents())
                 .endsWith("start north ldap", "start north db", "ready north db", "start north web", "ready north web");
+        assertThat(cluster.runCustody("report", "rto", "back").stdout())
+                .contains("started without waiting for ldap", "2 of 3 groups recorded as ready");
+    }
+
+    private void checkReports() throws IOException {
+        JsonNode web = readJson("report", "rto", "move", "--json").requiredAt("/groups/2");
+        assertThat(Stream.of("stop", "active", "start", "ready")
+                        .map(step -> web.required(step + "_millis").longValue()))
+                .isSorted()
+                .doesNotContain(0L);
+        assertThat(web.required("snapshot_age_seconds").toString()).isEqualTo("0.0");
+        assertThat(cluster.runCustody("report", "rto", "rehearsal").stdout())
+                .contains("2 of 2 groups recorded as ready");
+        assertThat(cluster.runCustody("report", "rto", "absent").exitCode()).isEqualTo(ExitCode.ERROR);
+
+        JsonNode compliance =
+                readJson("report", "rpo", "web", "--since", "1h", "--json").requiredAt("/groups/0");
+        assertThat(compliance.required("within_rpo_seconds").doubleValue()).isPositive();
+        assertThat(compliance.required("unknown_seconds").doubleValue()).isGreaterThan(1_800);
+        Path csvFile = cluster.getWorkingDirectory().resolve("rpo.csv");
+        cluster.runCustody("report", "rpo", "--all", "--since", "35d", "-o", csvFile.toString())
+                .assertSuccess();
+        assertThat(Files.readAllLines(csvFile)).hasSize(4).last().asString().startsWith("web,60,");
+    }
+
+    private JsonNode readJson(String... arguments) throws IOException {
+        CommandOutput output = cluster.runCustody(arguments);
+        output.assertSuccess();
+        return Json.MAPPER.readTree(output.stdout());
     }
 
     private Path addHook() throws IOException {

@@ -18,6 +18,7 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.Names;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RecoveryTimeline.Startup;
 import dev.custody.model.ServerCondition;
@@ -190,7 +191,7 @@ public final class ServerStartup {
         }
         CloneOrigin origin = state.getOrigin();
         return RecoveryTimeline.createForActivation(
-                origin == null ? "" : origin.requestId(),
+                origin == null || !Names.isDrillName(context.getGroupName()) ? "" : origin.requestId(),
                 state.getCustody().activeSinceEpoch(),
                 List.of(),
                 null,

@@ -13,9 +13,11 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryPointStatus;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
 import dev.custody.model.RequestRates;
+import dev.custody.model.RpoHistory;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerStatus;
@@ -182,6 +184,12 @@ public sealed interface GroupReply {
     /** {@code refusal} is null if the change was made, or would be. */
     @Wire(341)
     record ServerChanged(@Wire(1) @Nullable String refusal) implements GroupReply {}
+
+    @Wire(502)
+    record RpoRecord(@Wire(1) RpoHistory history) implements GroupReply {}
+
+    @Wire(503)
+    record Timeline(@Wire(1) @Nullable RecoveryTimeline timeline) implements GroupReply {}
 
     @Wire(6)
     record Acknowledged() implements GroupReply {}

@@ -160,6 +160,14 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(4) CommandResult result)
             implements GroupRequest<GroupReply.Command> {}
 
+    /** Omits what ended before {@code sinceMillis}. */
+    @Wire(502)
+    record GetRpoHistory(@Wire(1) long sinceMillis) implements GroupRequest<GroupReply.RpoRecord> {}
+
+    /** Finds the latest timeline of a request, or of one of its steps. */
+    @Wire(503)
+    record FindTimeline(@Wire(1) String requestId) implements GroupRequest<GroupReply.Timeline> {}
+
     /** Asks a group in the caller's {@code start_after} whether it is ready. Without {@code queriesPeer}, a standby answers from the peer's last report. */
     @Wire(501)
     record GetReadiness(@Wire(1) boolean queriesPeer) implements GroupRequest<GroupReply.Readiness> {}

@@ -117,6 +117,7 @@ public record AuditedChange(
                     GroupCommand.SetWitnessTerms _,
                     GroupCommand.SetTakeoverDamping _,
                     GroupCommand.RecordCompleteness _,
+                    GroupCommand.RecordRpo _,
                     GroupCommand.RuleOutFork _,
                     GroupCommand.RecordWriteAges _,
                     GroupCommand.TakeSnapshot _,

@@ -16,6 +16,7 @@ import dev.custody.model.HandoverStatus;
 import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.RecoveryTimeline;
+import dev.custody.model.RpoHistory;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
 import java.util.List;
@@ -435,6 +436,12 @@ public sealed interface GroupCommand {
             this(request, finalSnapshotId, null);
         }
     }
+
+    /** Extends the {@link RpoHistory}. {@code mark} is null if the next primary must not continue the last segment. */
+    @Stored("RecordRpo")
+    record RecordRpo(
+            @Stored("segments") List<RpoHistory.Segment> segments,
+            @Stored("mark") @Nullable RpoMark mark) implements GroupCommand {}
 
     /** Adds or replaces the timeline of the present activation. */
     @Stored("RecordTimeline")

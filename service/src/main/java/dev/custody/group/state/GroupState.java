@@ -18,6 +18,7 @@ import dev.custody.model.Cbor;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.RecoveryTimeline;
+import dev.custody.model.RpoHistory;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
 import dev.custody.storage.Layers;
@@ -127,6 +128,12 @@ public final class GroupState {
 
     @Stored("timelines")
     private final RecoveryTimelines timelines = new RecoveryTimelines();
+
+    @Stored("rpoHistory")
+    private RpoHistory rpoHistory = RpoHistory.EMPTY;
+
+    @Stored("rpoMark")
+    private @Nullable RpoMark rpoMark;
 
     @Stored("unguardedWriters")
     private final UnguardedWriters unguardedWriters = new UnguardedWriters();
@@ -357,6 +364,14 @@ public final class GroupState {
 
     public ServerStops getServerStops() {
         return serverStops;
+    }
+
+    public RpoHistory getRpoHistory() {
+        return rpoHistory;
+    }
+
+    public @Nullable RpoMark findRpoMark() {
+        return rpoMark;
     }
 
     public RecoveryTimelines getTimelines() {
@@ -628,6 +643,10 @@ public final class GroupState {
             case GroupCommand.BeginClone begin -> {
                 beginTransition(editor).applyBeginClone(begin);
                 timelines.putTimeline(begin.timeline());
+            }
+            case GroupCommand.RecordRpo record -> {
+                record.segments().forEach(segment -> rpoHistory = rpoHistory.withSegment(segment));
+                rpoMark = record.mark();
             }
             case GroupCommand.RecordTimeline record -> timelines.putTimeline(record.timeline());
             case GroupCommand.CreateRecoveryPoint point ->

@@ -1,5 +1,6 @@
 package dev.custody.group.state;
 
+import dev.custody.model.Names;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.Stored;
 import java.util.ArrayList;
@@ -13,18 +14,15 @@ public final class RecoveryTimelines {
     @Stored("timelines")
     private final List<RecoveryTimeline> timelines = new ArrayList<>();
 
-    /** Oldest first. */
-    public List<RecoveryTimeline> listTimelines() {
-        return List.copyOf(timelines);
-    }
-
     public @Nullable RecoveryTimeline findLatest() {
         return timelines.isEmpty() ? null : timelines.getLast();
     }
 
+    /** The ID {@code automatic} matches every automatic takeover. */
     public @Nullable RecoveryTimeline findLatest(String requestId) {
         return timelines.reversed().stream()
-                .filter(timeline -> timeline.requestId().equals(requestId))
+                .filter(timeline -> timeline.requestId().equals(requestId)
+                        || Names.parseJobRequestId(timeline.requestId()).equals(requestId))
                 .findFirst()
                 .orElse(null);
     }

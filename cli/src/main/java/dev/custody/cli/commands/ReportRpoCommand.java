@@ -1,0 +1,231 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.RpoHistoryList;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.MergedGroup;
+import dev.custody.cli.client.RegionResponses;
+import dev.custody.cli.report.Report;
+import dev.custody.cli.report.ReportOptions;
+import dev.custody.cli.report.ReportTable;
+import dev.custody.cli.report.RpoCompliance;
+import dev.custody.cli.report.TimelineChart;
+import dev.custody.model.NameLists;
+import dev.custody.model.RpoHistory;
+import dev.custody.model.RpoHistory.Period;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "rpo", description = "Report each group's time within its RPO, and every breach with its cause.")
+final class ReportRpoCommand extends ClusterCommand {
+    private static final TimelineChart.Kind UNKNOWN = new TimelineChart.Kind("Unknown", "#c9ced6");
+    private static final TimelineChart.Kind WITHIN = new TimelineChart.Kind("Within the RPO", "#4c9a6a");
+    private static final TimelineChart.Kind BREACH = new TimelineChart.Kind("Breach", "#b4261e");
+
+    record Document(long sinceMillis, long untilMillis, List<GroupRow> groups, List<String> warnings) {}
+
+    record GroupRow(
+            String group,
+            @Nullable Double rpoSeconds,
+            double withinRpoPercent,
+            double withinRpoSeconds,
+            double breachSeconds,
+            double unknownSeconds,
+            int breachCount,
+            List<RpoHistory.Breach> breaches) {}
+
+    /** {@code breach} is null in the only CSV row of a group that had none. */
+    private record BreachRow(GroupRow group, RpoHistory.@Nullable Breach breach) {
+        <V> @Nullable V readBreach(Function<RpoHistory.Breach, V> getValue) {
+            return breach == null ? null : getValue.apply(breach);
+        }
+    }
+
+    @Mixin
+    private SelectionOptions selectionOptions;
+
+    @Mixin
+    private ReportOptions reportOptions;
+
+    @Option(
+            names = "--since",
+            required = true,
+            paramLabel = "TIME",
+            description = "From this UTC date, time or age, such as 2030-01-31, 2030-01-31T08:00 or 30d.")
+    private Instant since;
+
+    @Option(names = "--until", paramLabel = "TIME", description = "Before this time. Default: now.")
+    private @Nullable Instant until;
+
+    @Override
+    int runCommand(ClusterClient cluster) {
+        GroupSelection selection = selectionOptions.requireSelection();
+        long requestedEndMillis =
+                Math.min(System.currentTimeMillis(), until == null ? Long.MAX_VALUE : until.toEpochMilli());
+        if (!since.isAfter(Instant.EPOCH) || !since.isBefore(Instant.ofEpochMilli(requestedEndMillis))) {
+            throw new CommandException(
+                    ExitCode.USAGE,
+                    "--since=%s must be after 1970, and before %s"
+                            .formatted(since, Instant.ofEpochMilli(requestedEndMillis)));
+        }
+        var window = new Period(since.toEpochMilli(), requestedEndMillis);
+        List<String> names = cluster.selectGroups(selection).groups().stream()
+                .map(MergedGroup::name)
+                .toList();
+        RegionResponses<RpoHistoryList> lists = cluster.queryRegions(region -> region.sendRequest(
+                "/v1/reports/rpo?ignore_missing=true&since_millis=" + window.startMillis(),
+                GroupSelection.selectNames(names),
+                RpoHistoryList.class));
+        List<String> warnings = new ArrayList<>(lists.failures().values());
+        Map<String, List<RpoHistoryList.Entry>> entries = new HashMap<>();
+        lists.responses().forEach((region, list) -> {
+            list.groups()
+                    .forEach(entry -> entries.computeIfAbsent(entry.group(), _ -> new ArrayList<>())
+                            .add(entry));
+            if (!list.unavailableGroups().isEmpty()) {
+                warnings.add("%s did not answer in region %s"
+                        .formatted(NameLists.abbreviateNames(list.unavailableGroups()), region));
+            }
+        });
+        warnings.forEach(this::reportIncomplete);
+        List<RpoCompliance> groups = names.stream()
+                .map(name -> mergeEntries(name, window, entries.getOrDefault(name, List.of())))
+                .toList();
+        var document = new Document(
+                window.startMillis(),
+                window.endMillis(),
+                groups.stream().map(ReportRpoCommand::describeGroup).toList(),
+                warnings);
+        reportOptions.printReport(output, document, createReport(document, groups));
+        return ExitCode.DONE;
+    }
+
+    private static RpoCompliance mergeEntries(String name, Period window, List<RpoHistoryList.Entry> entries) {
+        Long rpoMillis = entries.stream()
+                .map(RpoHistoryList.Entry::rpoMillis)
+                .filter(Objects::nonNull)
+                .min(Long::compare)
+                .orElse(null);
+        return RpoCompliance.mergeHistories(
+                name,
+                rpoMillis,
+                window,
+                entries.stream().map(RpoHistoryList.Entry::history).toList());
+    }
+
+    private static GroupRow describeGroup(RpoCompliance group) {
+        return new GroupRow(
+                group.group(),
+                group.rpoMillis() == null ? null : group.rpoMillis() / 1000.0,
+                group.computeWithinPercent(),
+                group.measureWithinMillis() / 1000.0,
+                group.measureBreachMillis() / 1000.0,
+                group.measureUnknownMillis() / 1000.0,
+                group.countBreaches(),
+                group.breaches());
+    }
+
+    private static Report createReport(Document document, List<RpoCompliance> groups) {
+        List<GroupRow> rows = document.groups();
+        List<String> summary = new ArrayList<>(List.of(
+                "From %s to %s: %s, %d with a breach, and %d with time that has no record. Such time is not counted as within the RPO."
+                        .formatted(
+                                Formats.formatTime(document.sinceMillis()),
+                                Formats.formatTime(document.untilMillis()),
+                                Formats.formatCount(rows.size(), "group"),
+                                rows.stream()
+                                        .filter(row -> row.breachCount() > 0)
+                                        .count(),
+                                rows.stream()
+                                        .filter(row -> row.unknownSeconds() > 0)
+                                        .count())));
+        document.warnings().forEach(warning -> summary.add("Incomplete: " + warning));
+        List<BreachRow> breachRows = rows.stream()
+                .flatMap(row -> row.breaches().isEmpty()
+                        ? Stream.of(new BreachRow(row, null))
+                        : row.breaches().stream().map(breach -> new BreachRow(row, breach)))
+                .toList();
+        var breachTable = new ReportTable<>(
+                        "Breaches",
+                        breachRows.stream().filter(row -> row.breach() != null).toList())
+                .addName("group", row -> row.group().group());
+        return new Report(
+                "RPO compliance",
+                summary,
+                createChart(document, groups),
+                List.of(addGroupColumns(new ReportTable<>("Groups", rows), row -> row), addBreachColumns(breachTable)),
+                addBreachColumns(addGroupColumns(new ReportTable<>("", breachRows), BreachRow::group)));
+    }
+
+    private static <T> ReportTable<T> addGroupColumns(ReportTable<T> table, Function<T, GroupRow> getGroup) {
+        return table.addName("group", row -> getGroup.apply(row).group())
+                .addNumber("rpo", "seconds", row -> getGroup.apply(row).rpoSeconds(), Formats::formatDuration)
+                .addNumber(
+                        "within_rpo",
+                        "percent",
+                        row -> getGroup.apply(row).withinRpoPercent(),
+                        percent -> String.format(Locale.ROOT, "%.3f%%", percent))
+                .addNumber("in_breach", "seconds", row -> getGroup.apply(row).breachSeconds(), Formats::formatDuration)
+                .addNumber("unknown", "seconds", row -> getGroup.apply(row).unknownSeconds(), Formats::formatDuration)
+                .addNumber("breaches", "", row -> getGroup.apply(row).breachCount(), String::valueOf);
+    }
+
+    private static ReportTable<BreachRow> addBreachColumns(ReportTable<BreachRow> table) {
+        return table.addTime(
+                        "breach_start", row -> row.readBreach(breach -> Instant.ofEpochMilli(breach.startMillis())))
+                .addTime("breach_end", row -> row.readBreach(breach -> Instant.ofEpochMilli(breach.endMillis())))
+                .addNumber(
+                        "duration",
+                        "seconds",
+                        row -> row.readBreach(breach -> (breach.endMillis() - breach.startMillis()) / 1000.0),
+                        Formats::formatDuration)
+                .addNumber(
+                        "worst_age",
+                        "seconds",
+                        row -> row.readBreach(breach -> breach.maxAgeMillis() / 1000.0),
+                        Formats::formatSeconds)
+                .addText(
+                        "causes",
+                        row -> row.readBreach(breach -> Formats.formatList(breach.causes().stream()
+                                        .map(Formats::formatEnum)
+                                        .toList())
+                                + (breach.mergedCount() > 1
+                                        ? " (%d breaches merged)".formatted(breach.mergedCount())
+                                        : "")));
+    }
+
+    private static TimelineChart createChart(Document document, List<RpoCompliance> groups) {
+        List<TimelineChart.Row> rows = groups.stream()
+                .sorted(Comparator.comparingLong(RpoCompliance::measureBreachMillis)
+                        .thenComparingLong(RpoCompliance::measureUnknownMillis)
+                        .reversed())
+                .map(group -> {
+                    List<TimelineChart.Span> spans = new ArrayList<>(
+                            List.of(new TimelineChart.Span(UNKNOWN, document.sinceMillis(), document.untilMillis())));
+                    group.recorded()
+                            .forEach(period -> spans.add(
+                                    new TimelineChart.Span(WITHIN, period.startMillis(), period.endMillis())));
+                    group.breaches()
+                            .forEach(breach -> spans.add(
+                                    new TimelineChart.Span(BREACH, breach.startMillis(), breach.endMillis())));
+                    return new TimelineChart.Row(group.group(), spans);
+                })
+                .toList();
+        return new TimelineChart(
+                "Groups, by their time in breach", document.sinceMillis(), document.untilMillis(), rows);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.custody.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RpoHistoryTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final long DAY_MILLIS = 24 * HOUR_MILLIS;
+
+    @Test
+    void keepsEveryBreachOfFortyDaysAndNoOlderOne() {
+        RpoHistory history = createHistory(100, 3 * HOUR_MILLIS);
+
+        assertThat(history.recorded()).containsExactly(new RpoHistory.Period(60 * DAY_MILLIS, 100 * DAY_MILLIS));
+        assertThat(history.breaches()).hasSizeBetween(320, 321).allMatch(breach -> breach.mergedCount() == 1);
+        assertThat(history.lag())
+                .extracting(series -> series.maxAgesMillis().size())
+                .containsExactly(2, 48, 40);
+    }
+
+    @Test
+    void mergesBreachesAboveTheLimitWithoutLosingOne() {
+        RpoHistory history = createHistory(30, HOUR_MILLIS);
+
+        assertThat(history.breaches()).hasSize(RpoHistory.MAX_BREACH_COUNT);
+        assertThat(history.breaches().stream()
+                        .mapToInt(RpoHistory.Breach::mergedCount)
+                        .sum())
+                .isEqualTo(30 * 24);
+        assertThat(LongStream.rangeClosed(1, 30 * 24).map(hour -> hour * HOUR_MILLIS))
+                .allMatch(endMillis -> history.breaches().stream()
+                        .anyMatch(breach ->
+                                breach.startMillis() <= endMillis - 5_000 && breach.endMillis() >= endMillis));
+    }
+
+    @Test
+    void forgetsTheShortestPeriodsAboveTheLimit() {
+        RpoHistory history = createHistory(10, DAY_MILLIS);
+        for (int index = 1; index <= 300; index++) {
+            long startMillis = 10 * DAY_MILLIS + index * HOUR_MILLIS;
+            history = history.withSegment(new RpoHistory.Segment(startMillis, startMillis + index, 0, 60_000, null));
+        }
+
+        assertThat(history.recorded())
+                .hasSize(RpoHistory.MAX_PERIOD_COUNT)
+                .startsWith(new RpoHistory.Period(0, 10 * DAY_MILLIS));
+        assertThat(history.breaches()).hasSize(10);
+    }
+
+    /** Each interval ends with a breach of 5 s. */
+    private static RpoHistory createHistory(int dayCount, long intervalMillis) {
+        RpoHistory history = RpoHistory.EMPTY;
+        for (long endMillis = intervalMillis; endMillis <= dayCount * DAY_MILLIS; endMillis += intervalMillis) {
+            history = history.withSegment(
+                            new RpoHistory.Segment(endMillis - intervalMillis, endMillis - 5_000, 60_000, 60_000, null))
+                    .withSegment(new RpoHistory.Segment(
+                            endMillis - 5_000, endMillis, 65_000, 60_000, RpoHistory.Cause.PAUSED));
+        }
+        return history;
+    }
+}
