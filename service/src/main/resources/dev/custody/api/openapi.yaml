@@ -438,7 +438,7 @@ paths:
       description: A region records only while it holds custody. A time that neither region has recorded is unknown.
       parameters:
         - $ref: '#/components/parameters/IgnoreMissing'
-        - {name: since_millis, in: query, description: Omit the periods and breaches that ended earlier, schema: {type: integer, format: int64}}
+        - $ref: '#/components/parameters/SinceMillis'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/GroupSelection'}}}
@@ -451,8 +451,9 @@ paths:
     get:
       operationId: listTimelines
       summary: This region's part in a failover, takeover or drill, for each group
+      description: The ID `automatic` selects each group's latest automatic takeover.
       parameters:
-        - {name: request_id, in: query, required: true, description: The ID `automatic` selects each group's latest automatic takeover, schema: {type: string}}
+        - $ref: '#/components/parameters/ReportRequestId'
       responses:
         '200':
           description: OK
@@ -707,6 +708,7 @@ components:
     AuditActor: {name: actor, in: query, schema: {type: string}}
     AuditAction: {name: action, in: query, schema: {type: string}}
     AuditRequestId: {name: request_id, in: query, schema: {type: string}}
+    ReportRequestId: {name: request_id, in: query, required: true, schema: {type: string}}
     AuditCursor: {name: cursor, in: query, schema: {type: integer, format: int64, minimum: 0}}
     SinceMillis: {name: since_millis, in: query, description: Inclusive, schema: {type: integer, format: int64}}
     UntilMillis: {name: until_millis, in: query, description: Exclusive, schema: {type: integer, format: int64}}

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.model.RecoveryTimeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.ControllerListener;
@@ -171,7 +172,8 @@ final class FakeRegion implements Region, GroupClient {
             case GroupRequest.GetDetail detail -> createDetail(group, detail.afterBackupId());
             case GroupRequest.ListServers _ ->
                 new GroupReply.Servers(List.of(new ServerStatus(group.spec.name(), "db", null, null, null, null)), 0);
-            case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
+            case GroupRequest.FindTimeline find -> new GroupReply.Timeline(RecoveryTimeline.createForActivation(find.requestId(), 1, List.of(), null, 0));
+case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
             case GroupRequest.ApplySpec apply -> applySpec(group, apply);
             case GroupRequest.StandDown command -> {
                 assertThat(command.attempt().dryRun())

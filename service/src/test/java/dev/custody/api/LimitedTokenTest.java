@@ -96,7 +96,9 @@ class LimitedTokenTest {
                             .replaceAll("\\{\\w+}", "x");
                     if (method.equals("GET") && LISTS.contains(path)) {
                         assertThat(readText(path)).doesNotContain("payroll");
-                    } else {
+                    } else if (path.equals("/v1/reports/rto")) {
+assertThat(readText(path + "?request_id=everyone")).contains("web-1").doesNotContain("payroll");
+} else {
                         api.expectError(method, path, BODIES.getOrDefault(route.path(), ""), FORBIDDEN);
                     }
                 });

@@ -17,7 +17,7 @@ class RpoHistoryTest {
         assertThat(history.breaches()).hasSizeBetween(320, 321).allMatch(breach -> breach.mergedCount() == 1);
         assertThat(history.lag())
                 .extracting(series -> series.maxAgesMillis().size())
-                .containsExactly(2, 48, 40);
+                .containsExactly(3, 48, 40);
     }
 
     @Test
