@@ -72,7 +72,7 @@ public record RpoCompliance(
 
     /** Rounded down, so that only a window without a breach or a gap has 100. */
     public double computeWithinPercent() {
-        return measureWithinMillis() * 100_000 / window.measureMillis() / 1000.0;
+        return Math.floorDiv(measureWithinMillis() * 100_000, window.measureMillis()) / 1000.0;
     }
 
     public int countBreaches() {
