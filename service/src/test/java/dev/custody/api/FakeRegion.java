@@ -1,6 +1,5 @@
 package dev.custody.api;
 
-import dev.custody.model.RecoveryTimeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.ControllerListener;
@@ -27,6 +26,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryState;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
@@ -172,8 +172,9 @@ final class FakeRegion implements Region, GroupClient {
             case GroupRequest.GetDetail detail -> createDetail(group, detail.afterBackupId());
             case GroupRequest.ListServers _ ->
                 new GroupReply.Servers(List.of(new ServerStatus(group.spec.name(), "db", null, null, null, null)), 0);
-            case GroupRequest.FindTimeline find -> new GroupReply.Timeline(RecoveryTimeline.createForActivation(find.requestId(), 1, List.of(), null, 0));
-case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
+            case GroupRequest.FindTimeline find ->
+                new GroupReply.Timeline(RecoveryTimeline.createForActivation(find.requestId(), 1, List.of(), null, 0));
+            case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
             case GroupRequest.ApplySpec apply -> applySpec(group, apply);
             case GroupRequest.StandDown command -> {
                 assertThat(command.attempt().dryRun())

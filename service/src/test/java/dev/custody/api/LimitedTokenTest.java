@@ -97,8 +97,10 @@ class LimitedTokenTest {
                     if (method.equals("GET") && LISTS.contains(path)) {
                         assertThat(readText(path)).doesNotContain("payroll");
                     } else if (path.equals("/v1/reports/rto")) {
-assertThat(readText(path + "?request_id=everyone")).contains("web-1").doesNotContain("payroll");
-} else {
+                        assertThat(readText(path + "?request_id=everyone"))
+                                .contains("web-1")
+                                .doesNotContain("payroll");
+                    } else {
                         api.expectError(method, path, BODIES.getOrDefault(route.path(), ""), FORBIDDEN);
                     }
                 });

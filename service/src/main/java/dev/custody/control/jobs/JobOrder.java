@@ -43,6 +43,10 @@ public final class JobOrder {
                 .toList();
     }
 
+    boolean hasDependencies() {
+        return !dependantIndexes.isEmpty();
+    }
+
     /** Returns the indexes of the groups that must stop before {@code groupName}. */
     List<Integer> listDependants(String groupName) {
         return dependantIndexes.getOrDefault(groupName, List.of());

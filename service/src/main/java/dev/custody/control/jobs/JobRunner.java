@@ -254,11 +254,15 @@ final class JobRunner {
         }
     }
 
-    private List<Integer> listDependants(Job storedJob, int groupIndex) {
+    private JobOrder getOrder(Job storedJob) {
         if (order == null) {
             order = new JobOrder(storedJob.definition());
         }
-        return order.listDependants(storedJob.getGroupName(groupIndex));
+        return order;
+    }
+
+    private List<Integer> listDependants(Job storedJob, int groupIndex) {
+        return getOrder(storedJob).listDependants(storedJob.getGroupName(groupIndex));
     }
 
     /** A dependant without a task waits for a slot or for its own dependants, which both end. */
@@ -307,7 +311,12 @@ final class JobRunner {
     }
 
     /** Until a group is done, the peer region may be unreachable, and the others stay queued where a cancel is cheap. */
-    private static int computeWindowSize(Job storedJob) {
+    private int computeWindowSize(Job storedJob) {
+        // Each stopped dependant is down until the last of its dependencies has moved.
+        if (getOrder(storedJob).hasDependencies()
+                && tasks.values().stream().anyMatch(task -> task.phase == Phase.AWAITING_SERVERS)) {
+            return LARGE_WINDOW_SIZE;
+        }
         boolean isLarge = storedJob.definition().parameters().action() == JobAction.TAKEOVER
                 || (storedJob.definition().groups().stream().noneMatch(JobDefinition.Group::mayRunServers)
                         && storedJob.groups().stream().anyMatch(group -> group.getOutcome() == Outcome.DONE));
