@@ -1,5 +1,7 @@
 package dev.custody.lab.check;
 
+import java.util.Random;
+import dev.custody.lab.check.faults.WitnessAudits;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.ClusterClient;
@@ -52,11 +54,23 @@ final class CheckCommand {
                             description =
                                     "Instead of random custody changes and cuts: collapse the link during each fault, then cut it and take over.")
                     boolean auditsRpo,
+            @Option(
+                            names = "--witness",
+                            description =
+                                    "Instead of random custody changes and cuts: add a witness, cut the link during each fault, then isolate a region.")
+                    boolean usesWitness,
             @Mixin Output output)
             throws IOException {
         if (faults.contains(FaultKind.LINK_CUT)) {
             throw new IllegalArgumentException("faults: link_cut is not a node fault; every run cuts the link");
         }
+        if (faults.contains(FaultKind.WITNESS_CUT)) {
+            throw new IllegalArgumentException("faults: witness_cut is not a node fault; pass --witness");
+        }
+        if (usesWitness && (auditsRpo || workload.usesAllOperations)) {
+            throw new IllegalArgumentException("--witness has its own schedule, so it excludes --audit-rpo and --operations");
+        }
+        workload.usesWitness = usesWitness;
         if (faults.contains(FaultKind.LATE_RETURN) && nodeCount <= ClusterOptions.MIN_NODE_COUNT) {
             throw new IllegalArgumentException("faults: late_return needs --nodes=4 or more");
         }
@@ -80,7 +94,11 @@ final class CheckCommand {
                 schedule.shortenRepairDelay();
             }
             var recorder = workload.createRecorder(cluster.createClient(), history);
-            if (auditsRpo) {
+            if (usesWitness) {
+                cluster.getWitness().addWitness();
+                var audits = new WitnessAudits(cluster, history, schedule, new Random(workload.seed));
+                recorder.recordDrills(drill -> audits.auditWithEachFault(faults, drill));
+            } else if (auditsRpo) {
                 var audits = new RpoAudits(cluster.connectLink(), schedule, workload.usesStrictRpo);
                 recorder.recordDrills(drill -> audits.auditAfterEachFault(faults, drill));
             } else {

@@ -54,6 +54,9 @@ final class WorkloadOptions {
             description = "Give the groups a schedule of recovery points, and read and lock those.")
     boolean usesRecoveryPoints;
 
+    /** Only {@code check run} has this option. */
+    boolean usesWitness;
+
     Recorder createRecorder(ClusterClient client, HistoryFile history) {
         return new Recorder(
                 client,
@@ -65,7 +68,7 @@ final class WorkloadOptions {
                         usesAllOperations,
                         usesBranchOperations,
                         usesStrictRpo,
-                        usesRecoveryPoints));
+                        usesRecoveryPoints, usesWitness));
     }
 
     HistoryFile createHistory(boolean faultsRecorded) throws IOException {
@@ -86,8 +89,8 @@ final class WorkloadOptions {
                 System.currentTimeMillis(),
                 faultsRecorded,
                 Recorder.RPO.toMillis(),
-                usesAllOperations ? Recorder.AUTO_TAKEOVER.toMillis() : null,
-                usesStrictRpo));
+                usesAllOperations || usesWitness ? Recorder.AUTO_TAKEOVER.toMillis() : null,
+                usesStrictRpo, usesWitness));
         return history;
     }
 }

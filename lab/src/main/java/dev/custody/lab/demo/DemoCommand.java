@@ -1,5 +1,6 @@
 package dev.custody.lab.demo;
 
+import picocli.CommandLine.Option;
 import dev.custody.cli.Output;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.ScopedCluster;
@@ -19,6 +20,9 @@ public final class DemoCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
+    @Option(names = "--witness", description = "Instead, cut the link with and without a witness, and count the splits.")
+    private boolean comparesWitness;
+
     @Spec
     private CommandSpec command;
 
@@ -31,6 +35,11 @@ public final class DemoCommand implements Callable<Integer> {
         try (var scope = ScopedCluster.start(null, ClusterOptions.DEFAULT)) {
             printer.printLine("$ export DIR=" + scope.getCluster().getLayout().directory());
             printer.printLine("$ export CUSTODY_CONFIG=$DIR/client.yaml");
+            if (comparesWitness) {
+                var comparison = new WitnessComparison(printer, scope.getCluster()).runComparison();
+                output.printResult(comparison, comparison::formatText);
+                return comparison.getExitCode();
+            }
             report = new Incident(printer, scope.getCluster()).runIncident();
             printer.printStep("Stop the cluster and delete its files");
         }

@@ -10,12 +10,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CheckReportTest {
     @ParameterizedTest
     @CsvSource({
-        "true, ' HONEST_BRANCH_AGE'",
-        "false, ' GUARDED_AUTO_TAKEOVER HONEST_BRANCH_AGE BOUNDED_LAG TRANSPARENT_FAILOVER'"
+        "true, ' WITNESSED_TAKEOVER SINGLE_WRITER HONEST_BRANCH_AGE'",
+        "false, ' GUARDED_AUTO_TAKEOVER WITNESSED_TAKEOVER SINGLE_WRITER HONEST_BRANCH_AGE BOUNDED_LAG TRANSPARENT_FAILOVER'"
     })
     void reportsUntestedPromisesAsSkipped(boolean faultsRecorded, String expectedPromises) {
         CheckReport report =
-                CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000, null, false)));
+                CheckReport.checkHistory(List.of(new Event.Start(1, 0, faultsRecorded, 6000, null, false, false)));
 
         List<String> skippedPromises = report.formatText()
                 .lines()

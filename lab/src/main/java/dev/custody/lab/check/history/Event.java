@@ -46,6 +46,7 @@ public sealed interface Event {
      * The first event. If faults are injected from outside, neither a broken connection nor the lag bound can be judged.
      *
      * @param autoTakeoverMillis of every group; null if it is off
+     * @param usesWitness whether the pair has a witness, and every group has {@code on_isolation: hold}
      */
     record Start(
             long seed,
@@ -53,7 +54,8 @@ public sealed interface Event {
             boolean faultsRecorded,
             long rpoMillis,
             @Nullable Long autoTakeoverMillis,
-            boolean strictRpo)
+            boolean strictRpo,
+ boolean usesWitness)
             implements Event {}
 
     /**

@@ -28,13 +28,15 @@ public enum FaultKind {
     FAILING_DISK,
     /** SIGKILL of all the nodes of a region. */
     REGION_KILL,
-    LINK_CUT;
+    LINK_CUT,
+    /** The listed nodes, which are all those of one region, are cut off from the witness. */
+    WITNESS_CUT;
 
     public boolean isPartition() {
         return this == ISOLATE || this == PAIR_CUT || this == UNLINK || this == WRONG_MTU;
     }
 
     public boolean keepsProcessRunning() {
-        return this == PAUSE || this == SLOW_DISK || this == FAILING_DISK || isPartition();
+        return this == PAUSE || this == SLOW_DISK || this == FAILING_DISK || this == WITNESS_CUT || isPartition();
     }
 }

@@ -21,7 +21,7 @@ final class GroupDefinitions {
 
     private GroupDefinitions() {}
 
-    /** {@code growingBytes} is null for a run with custody changes only, which has no such disk and no automatic takeover. */
+    /** {@code growingBytes} is null for a run with custody changes only, which has no such disk and, without a witness, no automatic takeover. */
     static GroupFile.Group defineGroup(String group, String region, @Nullable Long growingBytes, Workload workload) {
         String diskSize = Integer.toString(workload.diskBytes() + CellCodec.BLOCK_BYTES);
         List<GroupFile.Disk> disks = new ArrayList<>();
@@ -45,13 +45,13 @@ final class GroupDefinitions {
                 List.of(
                         new GroupFile.Server(MIGRATING_SERVER, null, null, null, null, migratingDisks),
                         new GroupFile.Server("server", null, null, null, null, disks)),
-                growingBytes == null ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",
+                growingBytes == null && !workload.usesWitness() ? null : Recorder.AUTO_TAKEOVER.toSeconds() + "s",
                 null,
                 null,
                 null,
                 null,
                 workload.usesRecoveryPoints() ? List.of(new GroupFile.Schedule("5s", "10s", null, null)) : null,
                 null,
-                null);
+                workload.usesWitness() ? GroupSpec.OnIsolation.HOLD : null);
     }
 }

@@ -12,7 +12,8 @@ public record Workload(
         boolean usesAllOperations,
         boolean usesBranchOperations,
         boolean usesStrictRpo,
-        boolean usesRecoveryPoints) {
+        boolean usesRecoveryPoints,
+ boolean usesWitness) {
     /** The default {@code diskBytes}. Any other is a multiple of it. */
     public static final int MIN_DISK_BYTES = 2 << 20;
 

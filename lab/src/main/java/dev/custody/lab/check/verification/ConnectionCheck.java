@@ -1,5 +1,6 @@
 package dev.custody.lab.check.verification;
 
+import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.Event.AttachedRestore;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
 import dev.custody.lab.check.history.Event.Fault;
@@ -68,6 +69,6 @@ final class ConnectionCheck {
     private static boolean hasFault(List<Fault> faults, String gateway, Interval time) {
         return faults.stream()
                 .anyMatch(
-                        fault -> fault.nodes().contains(gateway) && fault.time().overlaps(time));
+                        fault -> fault.kind() != FaultKind.WITNESS_CUT && fault.nodes().contains(gateway) && fault.time().overlaps(time));
     }
 }

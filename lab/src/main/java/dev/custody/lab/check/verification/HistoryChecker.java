@@ -46,6 +46,7 @@ public final class HistoryChecker {
                 .filter(promise -> switch (promise) {
                     case BOUNDED_LAG, TRANSPARENT_FAILOVER, GUARDED_AUTO_TAKEOVER ->
                         !getStart(events).faultsRecorded();
+                    case WITNESSED_TAKEOVER, SINGLE_WRITER -> !getStart(events).usesWitness();
                     case EXACT_RESTORE ->
                         !doneActions.contains(JobAction.RESTORE_IN_PLACE)
                                 && !doneActions.contains(JobAction.RESTORE_AS_GROUP);
@@ -120,6 +121,9 @@ public final class HistoryChecker {
             ConnectionCheck.checkFailures(record, faults);
             AutomaticTakeoverCheck.checkTakeovers(record, start);
         }
+        if (start.usesWitness()) {
+ WitnessCheck.checkTakeovers(record, start, faults);
+}
         if (!record.isAudited()) {
             record.reportViolation(Promise.RECOVERY, "the history ends before the group's final state was read");
         }

@@ -33,7 +33,7 @@ class GroupAuditIT {
         Path historyFile = cluster.getWorkingDirectory().resolve("history.jsonl");
         ClusterClient client = ClusterClient.createFromFile(
                 cluster.getLocalCluster().getLayout().getClientConfigurationFile());
-        var workload = new Workload(1, 1, Workload.MIN_DISK_BYTES, false, false, false, false);
+        var workload = new Workload(1, 1, Workload.MIN_DISK_BYTES, false, false, false, false, false);
         new GroupApplier(client, new Deadline(RecordingContext.STALL_TIMEOUT), _ -> {})
                 .applyFile(
                         new GroupFile(List.of(GroupDefinitions.defineGroup(GROUP_NAME, "north", null, workload))),

@@ -47,7 +47,7 @@ final class HistoryBuilder {
     static final String GROUP = "orders";
 
     private final List<Event> events =
-            new ArrayList<>(List.of(new Start(1, 0, true, RPO_MILLIS, AUTO_TAKEOVER_MILLIS, false)));
+            new ArrayList<>(List.of(new Start(1, 0, true, RPO_MILLIS, AUTO_TAKEOVER_MILLIS, false, false)));
     private final Map<String, Integer> sessionIdsByRegion = new HashMap<>();
     private final List<GroupHistory.Event> custodyChanges = new ArrayList<>();
     private final List<GroupHistory.Event> southChanges = new ArrayList<>();
@@ -58,7 +58,11 @@ final class HistoryBuilder {
     private PeerBranchStatus peerBranch;
 
     void replaceStart(boolean faultsRecorded, boolean strictRpo) {
-        events.set(0, new Start(1, 0, faultsRecorded, RPO_MILLIS, AUTO_TAKEOVER_MILLIS, strictRpo));
+        events.set(0, new Start(1, 0, faultsRecorded, RPO_MILLIS, AUTO_TAKEOVER_MILLIS, strictRpo, false));
+    }
+
+    void addWitness() {
+        events.set(0, new Start(1, 0, true, RPO_MILLIS, AUTO_TAKEOVER_MILLIS, false, true));
     }
 
     /** Sets {@code split_brain_risk} in every later status. */
