@@ -4,9 +4,6 @@
 settings:
   link_rate: 10gbit
 
-# Optional: a machine at a third site; see docs/operating/witness.md.
-# witness: {host: 10.3.0.1}
-
 regions:
   north:
     # Optional: three or five nodes in different racks, by default five if there are five. The list cannot change later.
@@ -23,3 +20,6 @@ regions:
       - {name: south-1, host: 10.2.0.1, rack: a}
       - {name: south-2, host: 10.2.0.2, rack: b}
       - {name: south-3, host: 10.2.0.3, rack: c}
+
+# Optional: a machine at a third site; see docs/operating/witness.md.
+# witness: {host: 10.3.0.1}

@@ -1,13 +1,12 @@
 package dev.custody.lab.check;
 
-import java.util.Random;
-import dev.custody.lab.check.faults.WitnessAudits;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Output;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.lab.check.faults.FaultSchedule;
 import dev.custody.lab.check.faults.NetworkPartition;
 import dev.custody.lab.check.faults.RpoAudits;
+import dev.custody.lab.check.faults.WitnessAudits;
 import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.HistoryFile;
 import dev.custody.lab.check.recording.Workload;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,7 +68,8 @@ final class CheckCommand {
             throw new IllegalArgumentException("faults: witness_cut is not a node fault; pass --witness");
         }
         if (usesWitness && (auditsRpo || workload.usesAllOperations)) {
-            throw new IllegalArgumentException("--witness has its own schedule, so it excludes --audit-rpo and --operations");
+            throw new IllegalArgumentException(
+                    "--witness has its own schedule, so it excludes --audit-rpo and --operations");
         }
         workload.usesWitness = usesWitness;
         if (faults.contains(FaultKind.LATE_RETURN) && nodeCount <= ClusterOptions.MIN_NODE_COUNT) {

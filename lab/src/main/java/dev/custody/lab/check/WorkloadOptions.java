@@ -68,7 +68,8 @@ final class WorkloadOptions {
                         usesAllOperations,
                         usesBranchOperations,
                         usesStrictRpo,
-                        usesRecoveryPoints, usesWitness));
+                        usesRecoveryPoints,
+                        usesWitness));
     }
 
     HistoryFile createHistory(boolean faultsRecorded) throws IOException {
@@ -90,7 +91,8 @@ final class WorkloadOptions {
                 faultsRecorded,
                 Recorder.RPO.toMillis(),
                 usesAllOperations || usesWitness ? Recorder.AUTO_TAKEOVER.toMillis() : null,
-                usesStrictRpo, usesWitness));
+                usesStrictRpo,
+                usesWitness));
         return history;
     }
 }

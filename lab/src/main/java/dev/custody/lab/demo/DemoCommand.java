@@ -1,6 +1,5 @@
 package dev.custody.lab.demo;
 
-import picocli.CommandLine.Option;
 import dev.custody.cli.Output;
 import dev.custody.lab.local.ClusterOptions;
 import dev.custody.lab.local.ScopedCluster;
@@ -10,6 +9,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code custody demo}. It exits with an error if an acknowledged order is missing at the end. */
@@ -20,7 +20,9 @@ public final class DemoCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    @Option(names = "--witness", description = "Instead, cut the link with and without a witness, and count the splits.")
+    @Option(
+            names = "--witness",
+            description = "Instead, cut the link with and without a witness, and count the splits.")
     private boolean comparesWitness;
 
     @Spec

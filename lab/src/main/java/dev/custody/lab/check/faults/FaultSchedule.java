@@ -143,7 +143,8 @@ public final class FaultSchedule {
                     case PAIR_CUT, UNLINK, SLOW_DISK -> random.nextInt(25_000, 35_000);
                     case WRONG_MTU, FAILING_DISK -> random.nextInt(60_000, 70_000);
                     case LATE_RETURN -> REPAIR_DELAY.toMillis() + random.nextInt(0, 12_000);
-                    case KILL, WIPE, INTERRUPTED_REPAIR, ROLLBACK, REGION_KILL, LINK_CUT, WITNESS_CUT -> random.nextInt(0, 12_000);
+                    case KILL, WIPE, INTERRUPTED_REPAIR, ROLLBACK, REGION_KILL, LINK_CUT, WITNESS_CUT ->
+                        random.nextInt(0, 12_000);
                 });
     }
 

@@ -95,7 +95,8 @@ public final class WitnessAudits {
             activity.runActivity();
         } finally {
             witness.setCut(region, false);
-            List<String> nodeNames = cluster.listNodes(region).stream().map(LocalNode::name).toList();
+            List<String> nodeNames =
+                    cluster.listNodes(region).stream().map(LocalNode::name).toList();
             history.appendEvent(new Fault(
                     FaultKind.WITNESS_CUT, nodeNames, history.getIntervalSince(startMicros), List.of(), List.of()));
         }

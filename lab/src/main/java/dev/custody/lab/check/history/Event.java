@@ -55,7 +55,7 @@ public sealed interface Event {
             long rpoMillis,
             @Nullable Long autoTakeoverMillis,
             boolean strictRpo,
- boolean usesWitness)
+            boolean usesWitness)
             implements Event {}
 
     /**

@@ -13,7 +13,7 @@ public record Workload(
         boolean usesBranchOperations,
         boolean usesStrictRpo,
         boolean usesRecoveryPoints,
- boolean usesWitness) {
+        boolean usesWitness) {
     /** The default {@code diskBytes}. Any other is a multiple of it. */
     public static final int MIN_DISK_BYTES = 2 << 20;
 

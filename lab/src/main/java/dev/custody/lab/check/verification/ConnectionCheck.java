@@ -1,11 +1,11 @@
 package dev.custody.lab.check.verification;
 
-import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.Event.AttachedRestore;
 import dev.custody.lab.check.history.Event.ConnectionFailure;
 import dev.custody.lab.check.history.Event.Fault;
 import dev.custody.lab.check.history.Event.JobAnswer;
 import dev.custody.lab.check.history.Event.StaleClientProbe;
+import dev.custody.lab.check.history.FaultKind;
 import dev.custody.lab.check.history.Interval;
 import java.util.List;
 import java.util.stream.Stream;
@@ -68,7 +68,8 @@ final class ConnectionCheck {
 
     private static boolean hasFault(List<Fault> faults, String gateway, Interval time) {
         return faults.stream()
-                .anyMatch(
-                        fault -> fault.kind() != FaultKind.WITNESS_CUT && fault.nodes().contains(gateway) && fault.time().overlaps(time));
+                .anyMatch(fault -> fault.kind() != FaultKind.WITNESS_CUT
+                        && fault.nodes().contains(gateway)
+                        && fault.time().overlaps(time));
     }
 }

@@ -122,8 +122,8 @@ public final class HistoryChecker {
             AutomaticTakeoverCheck.checkTakeovers(record, start);
         }
         if (start.usesWitness()) {
- WitnessCheck.checkTakeovers(record, start, faults);
-}
+            WitnessCheck.checkTakeovers(record, start, faults);
+        }
         if (!record.isAudited()) {
             record.reportViolation(Promise.RECOVERY, "the history ends before the group's final state was read");
         }
