@@ -23,6 +23,7 @@
       "-Djava.library.path=${native.directory}" "-DZstdNativePath=${native.directory}/libzstd-jni.so"</test.jvm.options>
     <!-- How many test classes run at once. ./test derives it from the core count. -->
     <test.fork.count>1</test.fork.count>
+    <test.cluster.count>${test.fork.count}</test.cluster.count>
   </properties>
 
   <dependencyManagement>
@@ -122,7 +123,9 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <forkCount>${test.fork.count}</forkCount>
+            <forkCount>${test.cluster.count}</forkCount>
+            <!-- The longest tests, in the package scenarios, start first. -->
+            <runOrder>reversealphabetical</runOrder>
             <argLine>${test.jvm.options}</argLine>
           </configuration>
         </plugin>
