@@ -53,8 +53,9 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const [newGroupName, setNewGroupName] = useState('');
   const [typedText, setTypedText] = useState('');
   const [dayText, setDayText] = useState('');
+  const [quiesces, setQuiesces] = useState(false);
   const [checkCount, setCheckCount] = useState(0);
-  const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, dayText, checkCount]);
+  const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, dayText, quiesces, checkCount]);
   const noun = 'backups' in proposal ? 'backup copy' : 'group';
   const scopes = listScopes(proposal, session);
   const regionText = scopes.map((scope) => scope.region).join(' and ');
@@ -83,6 +84,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         allow_unreachable_peer: false,
         expire_after_seconds: null,
         local_only: false,
+        quiesce: quiesces,
         hold_until_millis: null,
         hold_seconds: needsDays ? Number(dayText) * SECONDS_PER_DAY : null,
         at: null,
@@ -189,6 +191,13 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         }),
       needsDays &&
         h(TextField, { label: 'Days to hold it', onChange: (text) => setDayText(text.trim()), disabled: isRunning }),
+      proposal.action === 'create_backup' &&
+        h(
+          'label',
+          null,
+          h('input', { type: 'checkbox', disabled: isRunning, onChange: () => setQuiesces(!quiesces) }),
+          ' Freeze the servers for the snapshot',
+        ),
       proposal.confirmationText &&
         h(TextField, {
           label: `Type ${proposal.confirmationText} to confirm`,

@@ -6,7 +6,15 @@ const OMITTED_TOP_LEVEL_KEYS = ['request_id', 'attempt'];
 /** For these flags, false is the same as an absent field. */
 const DEFAULT_FALSE_KEYS = [
   ...['force', 'dry_run', 'split', 'all', 'empty', 'reset', 'replace', 'accept_data_loss'],
-  ...['start_servers', 'require_peer_copy', 'purge', 'all_copies', 'backup_in_peer', 'allow_unreachable_peer'],
+  ...[
+    'start_servers',
+    'require_peer_copy',
+    'purge',
+    'quiesce',
+    'all_copies',
+    'backup_in_peer',
+    'allow_unreachable_peer',
+  ],
 ];
 
 // The trail cuts a long body at any character, so it is read token by token. A string at the cut is skipped.

@@ -152,6 +152,7 @@ function LabelCard({ backup }) {
         Group: h(ItemLink, { section: 'groups', id: backup.group }),
         'Data of': `${backup.region}, epoch ${backup.epoch}`,
         Cause: `${formatEnum(backup.cause)}, by ${backup.operator}`,
+        Quiesced: backup.quiesced === null ? '–' : backup.quiesced ? 'Yes' : 'No, the freeze failed',
         'Request ID': h(ItemLink, { section: 'jobs', id: backup.request_id }),
         'Fork (UTC)': formatTime(backup.fork_time_millis),
         'Sealed (UTC)': formatTime(backup.seal_time_millis),

@@ -109,5 +109,5 @@ function ChangeBars({ changes, selectedId, onSelect }) {
 /** @param {PointChange} change */
 function formatChange({ point, changedBytes }) {
   const size = changedBytes === null ? 'the oldest' : `up to ${formatBytes(changedBytes)} changed`;
-  return `${formatTime(point.seal_time_millis)}: ${size} (${point.region}, epoch ${point.epoch})`;
+  return `${formatTime(point.seal_time_millis)}: ${size} (${point.region}, epoch ${point.epoch}${point.quiesced === null ? '' : point.quiesced ? ', quiesced' : ', freeze failed'})`;
 }

@@ -213,9 +213,9 @@ final class JobRequests {
                     "target.allow_unreachable_peer applies only to action restore_in_place");
         }
         Long retentionSeconds = target.expireAfterSeconds();
-        if ((retentionSeconds != null || target.localOnly()) && action != JobAction.CREATE_BACKUP) {
+        if ((retentionSeconds != null || target.localOnly() || target.quiesce()) && action != JobAction.CREATE_BACKUP) {
             throw ApiException.createInvalidRequest(
-                    "target.expire_after_seconds and target.local_only apply only to action create_backup");
+                    "target.expire_after_seconds, target.local_only and target.quiesce apply only to action create_backup");
         }
         if (retentionSeconds != null && (retentionSeconds < 1 || retentionSeconds > MAX_RETENTION.toSeconds())) {
             throw ApiException.createInvalidRequest("target.expire_after_seconds: %d is outside the range 1 to %d"

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMillis that of a recovery point; null if it does not expire. A scheduled point has one only after a request for its deletion
  * @param lineage null if the backup descends from no recovery point, and is none
  * @param supersededTimeMillis the time of the next scheduled point, if this is one and has a successor
+ * @param quiesced whether all servers were frozen for this point; null unless that was requested
  */
 public record Backup(
         @Wire(1) @Stored("id") String id,
@@ -52,7 +53,8 @@ public record Backup(
         @Wire(23) @Stored("retentionMillis") @Nullable Long retentionMillis,
         @Wire(24) @Stored("holdRecord") HoldRecord holdRecord,
         @Wire(31) @Stored("lineage") @Nullable PointLineage lineage,
-        @Wire(32) @Stored("supersededTimeMillis") @Nullable Long supersededTimeMillis) {
+        @Wire(32) @Stored("supersededTimeMillis") @Nullable Long supersededTimeMillis,
+        @Wire(33) @Stored("quiesced") @Nullable Boolean quiesced) {
     public static final Duration DELETED_GROUP_RETENTION = Duration.ofHours(24);
 
     /**
@@ -123,6 +125,7 @@ public record Backup(
                 null,
                 null,
                 HoldRecord.NONE,
+                null,
                 null,
                 null);
     }
@@ -228,6 +231,7 @@ public record Backup(
                         null,
                         holdRecord,
                         fork.lineage(),
+                        null,
                         null);
     }
 
@@ -329,7 +333,8 @@ public record Backup(
                 retentionMillis,
                 newHoldRecord,
                 lineage,
-                supersededTimeMillis);
+                supersededTimeMillis,
+                quiesced);
     }
 
     public Backup withRetention(@Nullable Long newRetentionMillis, @Nullable Long newSupersededTimeMillis) {
@@ -359,7 +364,8 @@ public record Backup(
                 newRetentionMillis,
                 holdRecord,
                 lineage,
-                newSupersededTimeMillis);
+                newSupersededTimeMillis,
+                quiesced);
     }
 
     public Backup withLostRanges(List<LostRange> newLostRanges) {

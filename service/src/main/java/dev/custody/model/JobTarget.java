@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdUntilMillis the end of a hold that no request can end earlier
  * @param holdSeconds the same as a duration, which a repeated request leaves unchanged
  * @param at selects each group's recovery point for a restore or a drill, in place of {@code backupId}
+ * @param quiesce whether the servers are frozen for a new recovery point
  */
 public record JobTarget(
         @Wire(1) @Stored("backupId") @Nullable String backupId,
@@ -36,7 +37,8 @@ public record JobTarget(
         @Wire(32) @Stored("localOnly") boolean localOnly,
         @Wire(33) @Stored("holdUntilMillis") @Nullable Long holdUntilMillis,
         @Wire(34) @Stored("holdSeconds") @Nullable Long holdSeconds,
-        @Wire(131) @Stored("at") @Nullable PointTime at) {
+        @Wire(131) @Stored("at") @Nullable PointTime at,
+        @Wire(132) @Stored("quiesce") boolean quiesce) {
     /** {@code ageMillis} is not null if the client has derived {@code timeMillis} from that age. */
     public record PointTime(
             @Wire(1) @Stored("timeMillis") long timeMillis,
@@ -45,8 +47,8 @@ public record JobTarget(
     public static final JobTarget NONE = new JobTarget(null, null, false);
     public static final JobTarget PURGE = new JobTarget(null, null, false, false, true);
 
-    public static final JobTarget ALL_COPIES =
-            new JobTarget(null, null, false, false, false, true, null, false, false, null, false, null, null, null);
+    public static final JobTarget ALL_COPIES = new JobTarget(
+            null, null, false, false, false, true, null, false, false, null, false, null, null, null, false);
 
     public JobTarget(
             @Nullable String backupId,
@@ -68,7 +70,8 @@ public record JobTarget(
                 false,
                 null,
                 null,
-                null);
+                null,
+                false);
     }
 
     public JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
@@ -90,7 +93,8 @@ public record JobTarget(
                 localOnly,
                 holdUntilMillis,
                 holdSeconds,
-                at);
+                at,
+                quiesce);
     }
 
     public JobTarget withPointTime(@Nullable PointTime newAt) {
@@ -108,7 +112,8 @@ public record JobTarget(
                 localOnly,
                 holdUntilMillis,
                 holdSeconds,
-                newAt);
+                newAt,
+                quiesce);
     }
 
     /** Returns the part that a retry must repeat. One that gives the same age keeps the time of the first submission. */
@@ -140,7 +145,8 @@ public record JobTarget(
                 localOnly,
                 holdUntilMillis,
                 holdSeconds,
-                at);
+                at,
+                quiesce);
     }
 
     public static JobTarget selectBackupForRestore(String backupId, String restoreRequestId) {
@@ -158,7 +164,8 @@ public record JobTarget(
                 false,
                 null,
                 null,
-                null);
+                null,
+                false);
     }
 
     public static JobTarget describeHold(
@@ -177,7 +184,8 @@ public record JobTarget(
                 false,
                 holdUntilMillis,
                 holdSeconds,
-                null);
+                null,
+                false);
     }
 
     /** Returns null for a hold without an end. */
@@ -186,6 +194,10 @@ public record JobTarget(
     }
 
     public static JobTarget describeRecoveryPoint(@Nullable Duration retention, boolean localOnly) {
+        return describeRecoveryPoint(retention, localOnly, false);
+    }
+
+    public static JobTarget describeRecoveryPoint(@Nullable Duration retention, boolean localOnly, boolean quiesces) {
         return new JobTarget(
                 null,
                 null,
@@ -200,7 +212,8 @@ public record JobTarget(
                 localOnly,
                 null,
                 null,
-                null);
+                null,
+                quiesces);
     }
 
     public static JobTarget selectBackup(String backupId) {

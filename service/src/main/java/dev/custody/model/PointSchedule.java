@@ -4,10 +4,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** One entry of a group's {@code recovery_points}: the last point of each period of {@code everyMillis} is retained. */
+/** One entry of a group's {@code recovery_points}: the last point of each period of {@code everyMillis} is retained. With {@code quiesce}, the first is taken with frozen servers, and is retained instead. */
 public record PointSchedule(
         @Wire(1) @Stored("everyMillis") long everyMillis,
-        @Wire(2) @Stored("keepMillis") long keepMillis) {
+        @Wire(2) @Stored("keepMillis") long keepMillis,
+        @Wire(3) @Stored("quiesce") boolean quiesce) {
     /** The limit on the sum of a group's {@link #countPoints}. */
     public static final int MAX_POINT_COUNT = 1_000;
 
@@ -16,6 +17,10 @@ public record PointSchedule(
 
     /** The groups' periods begin at different times within this range, so that their points are not all taken at once. */
     private static final long MAX_PHASE_MILLIS = 60_000;
+
+    public PointSchedule(long everyMillis, long keepMillis) {
+        this(everyMillis, keepMillis, false);
+    }
 
     public long countPoints() {
         return Math.ceilDiv(keepMillis, everyMillis);
@@ -31,10 +36,11 @@ public record PointSchedule(
 
     public static String formatSchedules(List<PointSchedule> schedules) {
         return schedules.stream()
-                .map(schedule -> "every %s for %s"
+                .map(schedule -> "every %s for %s%s"
                         .formatted(
                                 Units.formatExactDuration(schedule.everyMillis),
-                                Units.formatExactDuration(schedule.keepMillis)))
+                                Units.formatExactDuration(schedule.keepMillis),
+                                schedule.quiesce ? " (quiesced)" : ""))
                 .collect(Collectors.joining(", "));
     }
 }

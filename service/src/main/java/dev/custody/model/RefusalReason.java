@@ -101,6 +101,10 @@ public enum RefusalReason {
     @Wire(132)
     @Stored("AMBIGUOUS_RECOVERY_POINT")
     AMBIGUOUS_RECOVERY_POINT,
+    /** A recovery point was taken, although not all servers were frozen. */
+    @Wire(133)
+    @Stored("NOT_QUIESCED")
+    NOT_QUIESCED,
     @Wire(40)
     @Stored("COPY_IN_PROGRESS")
     COPY_IN_PROGRESS,

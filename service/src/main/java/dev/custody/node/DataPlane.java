@@ -135,7 +135,8 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 directory.getPath(),
                 configuration.region(),
                 () -> settings.get().probesByDriver(),
-                () -> settings.get().hooks());
+                () -> settings.get().hooks(),
+                () -> settings.get().freezesByDriver());
     }
 
     /** The agent shares the first shard's loop, where it sees the link, and {@link #start} starts it. */

@@ -11,6 +11,7 @@ import dev.custody.model.Addresses;
 import dev.custody.model.DriverType;
 import dev.custody.model.Units;
 import dev.custody.servers.process.CommandDefinition;
+import dev.custody.servers.process.FreezeDefinition;
 import dev.custody.servers.process.ProcessDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,12 +75,21 @@ public record NodeConfiguration(
             List<String> command,
             @Nullable String stopGrace,
             @Nullable List<String> readyCommand,
-            @Nullable String readyTimeout) {
+            @Nullable String readyTimeout,
+            @Nullable List<String> freezeCommand,
+            @Nullable List<String> thawCommand) {
         public Driver(String type, List<String> command, @Nullable String stopGrace) {
-            this(type, command, stopGrace, null, null);
+            this(type, command, stopGrace, null, null, null, null);
         }
 
         public Driver {
+            if ((freezeCommand != null || thawCommand != null)
+                    && (freezeCommand == null
+                            || freezeCommand.isEmpty()
+                            || thawCommand == null
+                            || thawCommand.isEmpty())) {
+                throw new IllegalArgumentException("freeze_command and thaw_command must both name a program");
+            }
             if (readyCommand != null) {
                 var _ = createCommand("ready_", readyCommand, requireNonNullElse(readyTimeout, DEFAULT_READY_TIMEOUT));
             } else if (readyTimeout != null) {
@@ -101,6 +111,13 @@ public record NodeConfiguration(
             return readyCommand == null
                     ? null
                     : createCommand("ready_", readyCommand, requireNonNullElse(readyTimeout, DEFAULT_READY_TIMEOUT));
+        }
+
+        @Nullable
+        FreezeDefinition findFreeze() {
+            return freezeCommand == null || thawCommand == null
+                    ? null
+                    : new FreezeDefinition(freezeCommand, thawCommand);
         }
 
         ProcessDefinition toDefinition() {

@@ -3,6 +3,7 @@ package dev.custody.node;
 import dev.custody.model.DriverType;
 import dev.custody.model.Units;
 import dev.custody.servers.process.CommandDefinition;
+import dev.custody.servers.process.FreezeDefinition;
 import dev.custody.servers.process.ProcessDefinition;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -14,7 +15,8 @@ record ReloadedSettings(
         long linkBytesPerSecond,
         Map<String, ProcessDefinition> drivers,
         Map<String, CommandDefinition> probesByDriver,
-        Map<String, CommandDefinition> hooks) {
+        Map<String, CommandDefinition> hooks,
+        Map<String, FreezeDefinition> freezesByDriver) {
     static ReloadedSettings loadFile(Path configurationFile) {
         NodeConfiguration configuration = NodeConfiguration.load(configurationFile);
         Map<String, ProcessDefinition> drivers = new HashMap<>();
@@ -23,11 +25,14 @@ record ReloadedSettings(
         configuration.drivers().forEach((name, driver) -> probes.compute(name, (_, _) -> driver.findProbe()));
         Map<String, CommandDefinition> hooks = new HashMap<>();
         configuration.hooks().forEach((name, hook) -> hooks.put(name, hook.toDefinition()));
+        Map<String, FreezeDefinition> freezes = new HashMap<>();
+        configuration.drivers().forEach((name, driver) -> freezes.compute(name, (_, _) -> driver.findFreeze()));
         return new ReloadedSettings(
                 Units.parseBitsPerSecond(configuration.linkRate()) / Byte.SIZE,
                 Map.copyOf(drivers),
                 Map.copyOf(probes),
-                Map.copyOf(hooks));
+                Map.copyOf(hooks),
+                Map.copyOf(freezes));
     }
 
     List<String> listQemuDriverNames() {

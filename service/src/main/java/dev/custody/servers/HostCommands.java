@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The readiness probes and hooks of this node's configuration. They are independent of a driver's type. */
+/** The readiness probes, hooks and freezes of this node's configuration. They are independent of a driver's type. */
 public interface HostCommands extends Hooks {
     /** Returns null if the driver has no probe. */
     @Nullable
@@ -15,4 +15,8 @@ public interface HostCommands extends Hooks {
 
     /** Completes as {@link #runHook} does. */
     CompletableFuture<Optional<String>> runProbe(ServerInstance instance, ServerSpec server);
+
+    /** Completes as {@link #runHook} does. The server stays frozen until {@code thawSignal} completes, or until a timeout. */
+    CompletableFuture<Optional<String>> freezeServer(
+            ServerInstance instance, ServerSpec server, CompletableFuture<?> thawSignal);
 }

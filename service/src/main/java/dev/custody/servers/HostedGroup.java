@@ -115,6 +115,12 @@ final class HostedGroup {
         reconcileServers();
     }
 
+    @Nullable
+    ServerInstance findInstance(String serverName) {
+        HostedServer server = servers.get(serverName);
+        return server == null ? null : server.findInstance();
+    }
+
     void reconcileServers() {
         servers.values().forEach(HostedServer::reconcileState);
         servers.values().removeIf(HostedServer::isStoppedOnRequest);

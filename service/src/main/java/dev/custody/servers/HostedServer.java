@@ -237,6 +237,11 @@ final class HostedServer {
         return condition == null ? null : new ServerCondition(serverName, host, condition.state(), condition.message());
     }
 
+    @Nullable
+    ServerInstance findInstance() {
+        return instance;
+    }
+
     boolean hasInstance() {
         return instance != null;
     }

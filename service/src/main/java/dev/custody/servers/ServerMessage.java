@@ -154,6 +154,20 @@ public sealed interface ServerMessage extends Message {
             @Wire(10) List<MigrationReport> migrations)
             implements ServerMessage {}
 
+    @Wire(342)
+    record FreezeOrder(
+            @Wire(1) long orderId,
+            @Wire(2) UUID groupId,
+            @Wire(3) ServerSpec server) implements ServerMessage {}
+
+    /** {@code failure} is null if the server is frozen. */
+    @Wire(343)
+    record FreezeAnswer(
+            @Wire(1) long orderId, @Wire(2) @Nullable String failure) implements ServerMessage {}
+
+    @Wire(344)
+    record ThawOrder(@Wire(1) long orderId) implements ServerMessage {}
+
     @Wire(340)
     record LogQuery(
             @Wire(1) long queryId,

@@ -8,6 +8,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerLogs;
+import dev.custody.model.ServerSpec;
 import dev.custody.model.Shards;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerMessage.ServerDirective;
@@ -39,6 +40,7 @@ public final class ShardSupervisor implements ServerSupervisor {
     private final ServerDriver driver;
     private final HostCommands commands;
     private final LogQueries logQueries;
+    private final FreezeOrders freezeOrders;
     private final Supplier<List<RegionHosts.Host>> hosts;
     private final Map<UUID, PlanExecution> executions = new HashMap<>();
     private final Map<UUID, HostedGroup> hostedGroups = new LinkedHashMap<>();
@@ -62,6 +64,7 @@ public final class ShardSupervisor implements ServerSupervisor {
         this.driver = driver;
         this.commands = commands;
         this.hosts = hosts;
+        freezeOrders = new FreezeOrders(loop, network, commands);
         logQueries = new LogQueries(loop, network, driver);
     }
 
@@ -131,12 +134,26 @@ public final class ShardSupervisor implements ServerSupervisor {
         logQueries.readLogs(host, groupName, serverName, callback);
     }
 
+    @Override
+    public Runnable freezeServer(String host, UUID groupId, ServerSpec server, Consumer<@Nullable String> callback) {
+        return freezeOrders.freezeServer(host, groupId, server, callback);
+    }
+
     private void handleMessage(NodeId sender, ServerMessage message) {
         switch (message) {
             case ServerDirective directive ->
                 getHostedGroup(directive.groupId(), directive.version()).applyDirective(sender.name(), directive);
             case ServerMessage.LogQuery query -> logQueries.answerQuery(sender.name(), query);
             case ServerMessage.LogAnswer answer -> logQueries.handleAnswer(answer);
+            case ServerMessage.FreezeOrder order -> {
+                HostedGroup group = hostedGroups.get(order.groupId());
+                freezeOrders.handleOrder(
+                        sender.name(),
+                        order,
+                        group == null ? null : group.findInstance(order.server().name()));
+            }
+            case ServerMessage.FreezeAnswer answer -> freezeOrders.handleAnswer(answer);
+            case ServerMessage.ThawOrder order -> freezeOrders.thawServer(order.orderId());
             case ServerReport report -> {
                 PlanExecution execution = executions.get(report.groupId());
                 if (execution != null) {

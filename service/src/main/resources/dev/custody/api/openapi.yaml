@@ -869,7 +869,7 @@ components:
              stand_down_in_progress, invalid_spec_change, unknown_driver, server_cannot_start, group_is_drill, servers_not_running,
              not_standby, split_brain_risk, group_exists,
              restore_in_progress, unknown_backup, backup_held, backup_in_use, not_protected, takeover_pending,
-             no_peer_copy, limit_exceeded, blocks_lost, no_recovery_point, ambiguous_recovery_point, copy_in_progress, clients_attached]
+             no_peer_copy, limit_exceeded, blocks_lost, no_recovery_point, ambiguous_recovery_point, not_quiesced, copy_in_progress, clients_attached]
     JobAction:
       type: string
       enum: [takeover, release, resync, reseed, failover, pause_mirror, resume_mirror, clear_attachments, start_servers, delete_group, start_drill,
@@ -925,6 +925,9 @@ components:
           type: [integer, 'null']
           format: int64
         at: {oneOf: [{$ref: '#/components/schemas/JobTarget.PointTime'}, {type: 'null'}]}
+        quiesce:
+          description: Makes create_backup freeze the servers for the snapshot
+          type: boolean
     JobTarget.PointTime:
       description: Makes a restore or start_drill use each group's newest recovery point at or before a time, in place of backup_id
       type: object
@@ -1084,6 +1087,7 @@ components:
           type: [integer, 'null']
           format: int64
         group_deleted: {type: boolean, description: Whether the backup's group is known to be deleted. Any group of that name is then another}
+        quiesced: {type: [boolean, 'null'], description: Whether all servers were frozen for this point. Null unless that was requested}
     LostRange:
       type: object
       properties:
@@ -1180,6 +1184,7 @@ components:
         keep: {type: string, description: A duration of at least every}
         every_millis: {type: integer, format: int64, description: In place of every}
         keep_millis: {type: integer, format: int64, description: In place of keep}
+        quiesce: {type: boolean, description: Freezes the servers for the first point of each period}
     GroupFile.Server:
       type: object
       additionalProperties: false
@@ -1976,6 +1981,7 @@ components:
       properties:
         every_millis: {type: integer, format: int64}
         keep_millis: {type: integer, format: int64}
+        quiesce: {type: boolean}
     RecoveryPointStatus:
       description: The scheduled points that the region stores of a group
       type: object

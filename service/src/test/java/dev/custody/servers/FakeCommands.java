@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -18,6 +19,8 @@ public final class FakeCommands implements HostCommands {
     public List<String> hookNames = List.of();
     public Supplier<CompletableFuture<Optional<String>>> hookResult =
             () -> CompletableFuture.completedFuture(Optional.empty());
+    public BiFunction<ServerInstance, CompletableFuture<?>, CompletableFuture<Optional<String>>> freezeResult =
+            (_, _) -> CompletableFuture.completedFuture(Optional.empty());
     public boolean hangsProbes;
     public final List<HookRun> hookRuns = new ArrayList<>();
 
@@ -32,6 +35,12 @@ public final class FakeCommands implements HostCommands {
                 ? new CompletableFuture<>()
                 : CompletableFuture.completedFuture(
                         isReady.test(instance) ? Optional.empty() : Optional.of("exit code 1"));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> freezeServer(
+            ServerInstance instance, ServerSpec server, CompletableFuture<?> thawSignal) {
+        return freezeResult.apply(instance, thawSignal);
     }
 
     @Override

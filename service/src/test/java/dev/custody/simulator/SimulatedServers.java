@@ -62,6 +62,11 @@ record SimulatedServers(EventLoop loop, Supplier<List<RegionHosts.Host>> hosts) 
     }
 
     @Override
+    public Runnable freezeServer(String host, UUID groupId, ServerSpec server, Consumer<String> callback) {
+        return () -> {};
+    }
+
+    @Override
     public void readLogs(String host, String groupName, String serverName, Consumer<ServerLogs> callback) {
         callback.accept(null);
     }

@@ -18,12 +18,17 @@ final class BackupCreateCommand extends RoleJobCommand {
             description = "Delete the backup after this time, such as 7d, unless it is held. Default: never.")
     private @Nullable Duration retention;
 
+    @Option(
+            names = "--quiesce",
+            description = "Freeze the servers for the snapshot, with their drivers' freeze_command.")
+    private boolean quiesces;
+
     @Override
     int runCommand(ClusterClient cluster) {
         return runInBothRegions(
                 cluster,
                 JobAction.CREATE_BACKUP,
-                JobTarget.describeRecoveryPoint(retention, false),
+                JobTarget.describeRecoveryPoint(retention, false, quiesces),
                 "sending side",
                 null);
     }

@@ -45,6 +45,9 @@ final class BackupShowCommand extends ClusterCommand {
                 .addRow("Region", backup.region())
                 .addRow("Stored in", merged.formatCopies())
                 .addRow("Made by", Formats.formatEnum(backup.cause()))
+                .addRow(
+                        "Quiesced",
+                        backup.quiesced() == null ? "-" : backup.quiesced() ? "yes" : "no; the freeze failed")
                 .addRow("Held", backup.held() ? "yes" : "no")
                 .addRow("Held until", backup.heldUntilMillis() == null ? "-" : formatTime(backup.heldUntilMillis()))
                 .addRow("Expires", backup.expiryTimeMillis() == null ? "never" : formatTime(backup.expiryTimeMillis()))

@@ -87,7 +87,8 @@ class BackupExporterTest {
                         Backup.ChangeList.EXACT,
                         null,
                         null,
-                        false));
+                        false,
+                        null));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             new SparseStreamWriter(stream, 1L << 30).writeEnd();

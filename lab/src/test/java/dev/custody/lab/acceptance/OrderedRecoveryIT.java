@@ -41,7 +41,13 @@ class OrderedRecoveryIT {
     final TestCluster cluster = new TestCluster(ClusterOptions.DEFAULT.withExtraDrivers(Map.of(
             "tier",
             new Driver(
-                    "process", List.of("sh", "-c", SERVER_SCRIPT), "30s", List.of("sh", "-c", PROBE_SCRIPT), "10s"))));
+                    "process",
+                    List.of("sh", "-c", SERVER_SCRIPT),
+                    "30s",
+                    List.of("sh", "-c", PROBE_SCRIPT),
+                    "10s",
+                    null,
+                    null))));
 
     @Test
     void refusesBadGraphsFailsOverInOrderAndOverridesAFailedDependency() throws IOException {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param forkId the ID under which the disks at the fork are read and restored; null unless this copy retains them
  * @param heldUntilMillis the earliest end of a hold that no request can end; null without one
  * @param groupDeleted whether the backup's group is known to be deleted, so that any group of that name is another
+ * @param quiesced whether all servers were frozen for this point; null unless that was requested
  */
 public record BackupView(
         String id,
@@ -50,7 +51,8 @@ public record BackupView(
         Backup.ChangeList changeList,
         @Nullable String forkId,
         @Nullable Long heldUntilMillis,
-        boolean groupDeleted) {
+        boolean groupDeleted,
+        @Nullable Boolean quiesced) {
     /** Orders a backup's copies for reading: by their known losses, and then the original first. */
     public static final Comparator<BackupView> PREFERRED_FIRST = Comparator.comparingLong((BackupView copy) ->
                     copy.lostRanges.stream().mapToLong(LostRange::lengthBytes).sum())
@@ -88,7 +90,8 @@ public record BackupView(
                 changeList,
                 forkId,
                 heldUntilMillis,
-                groupDeleted);
+                groupDeleted,
+                quiesced);
     }
 
     public static BackupView describeBackup(
@@ -119,6 +122,7 @@ public record BackupView(
                 backup.resolveChangeList(),
                 backup.fork() == null ? null : Names.formatForkId(backup.id()),
                 backup.holdRecord().isLocked() ? backup.holdRecord().lockEndMillis() : null,
-                groupDeleted);
+                groupDeleted,
+                backup.quiesced());
     }
 }

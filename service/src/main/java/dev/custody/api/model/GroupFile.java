@@ -73,7 +73,8 @@ public record GroupFile(@Nullable List<Group> groups) {
             @Nullable String every,
             @Nullable String keep,
             @Nullable Long everyMillis,
-            @Nullable Long keepMillis) {}
+            @Nullable Long keepMillis,
+            @Nullable Boolean quiesce) {}
 
     /** {@code hosts} names the node that runs the server, by region. */
     @JsonInclude(JsonInclude.Include.NON_NULL)

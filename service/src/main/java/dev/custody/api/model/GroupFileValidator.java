@@ -151,6 +151,8 @@ public final class GroupFileValidator {
         checkArgument(
                 schedules.stream().map(PointSchedule::everyMillis).distinct().count() == schedules.size(),
                 "two entries have the same value of every");
+        checkArgument(
+                schedules.stream().filter(PointSchedule::quiesce).count() <= 1, "only one entry can have quiesce");
         long pointCount =
                 schedules.stream().mapToLong(PointSchedule::countPoints).sum();
         checkArgument(
@@ -168,7 +170,9 @@ public final class GroupFileValidator {
             throw new IllegalArgumentException("each entry needs every and keep, as in {every: 1h, keep: 2d}");
         }
         var schedule = new PointSchedule(
-                Units.parseDuration(every).toMillis(), Units.parseDuration(keep).toMillis());
+                Units.parseDuration(every).toMillis(),
+                Units.parseDuration(keep).toMillis(),
+                Boolean.TRUE.equals(requireNonNull(entry).quiesce()));
         checkArgument(
                 schedule.everyMillis() >= MIN_POINT_INTERVAL.toMillis(),
                 "every: \"%s\" must be at least %ds",

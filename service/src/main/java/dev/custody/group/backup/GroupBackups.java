@@ -2,6 +2,7 @@ package dev.custody.group.backup;
 
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
 import java.util.function.Function;
@@ -16,11 +17,11 @@ public final class GroupBackups {
     private final PointThinning thinning;
     private final PointDescriber describer;
 
-    public GroupBackups(PrimaryContext context, GroupMirror mirror) {
+    public GroupBackups(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
         holds = new BackupHolds(context, mirror);
         deletions = new BackupDeletions(context, mirror);
         expiry = new BackupExpiry(context, mirror);
-        creation = new PointCreation(context, mirror);
+        creation = new PointCreation(context, mirror, servers);
         copies = new PointCopies(context, mirror);
         thinning = new PointThinning(context, mirror, expiry);
         describer = new PointDescriber(context, expiry, creation);

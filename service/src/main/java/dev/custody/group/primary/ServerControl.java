@@ -217,6 +217,11 @@ public final class ServerControl {
                         () -> callback.accept(null));
     }
 
+    /** See {@link ServerSupervisor#freezeServer}. */
+    public Runnable freezeServer(ServerSpec server, Consumer<@Nullable String> callback) {
+        return supervisor.freezeServer(getHost(server, context.getCommitted()), context.getGroupId(), server, callback);
+    }
+
     public boolean hasManagedServers() {
         return !listManagedServers().isEmpty();
     }

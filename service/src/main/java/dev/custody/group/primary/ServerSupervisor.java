@@ -7,6 +7,7 @@ import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and stops the managed servers of one shard's groups. All calls and callbacks run on the event loop. */
 public interface ServerSupervisor {
+    /** A host thaws a server this long after it was ordered to freeze it. */
+    Duration FREEZE_TIMEOUT = Duration.ofSeconds(10);
+
     /** What to do with a group's managed servers. */
     enum Goal {
         /** Start those that are not running, in boot order, and restart those that exit. */
@@ -112,6 +116,9 @@ public interface ServerSupervisor {
 
     /** Lists the plan's servers that are not confirmed as running. */
     List<ServerCondition> listServersNotRunning(UUID groupId);
+
+    /** Calls back at most once: with null if the server is frozen, and otherwise with the reason. Running the result thaws it. */
+    Runnable freezeServer(String host, UUID groupId, ServerSpec server, Consumer<@Nullable String> callback);
 
     /** Calls back with null if {@code host} does not answer, or cannot read them. */
     void readLogs(String host, String groupName, String serverName, Consumer<@Nullable ServerLogs> callback);

@@ -267,7 +267,8 @@ public sealed interface GroupCommand {
             @Stored("retentionMillis") @Nullable Long retentionMillis,
             @Stored("localOnly") boolean localOnly,
             @Stored("snapshotId") @Nullable UUID snapshotId,
-            @Stored("removal") @Nullable Requester removal)
+            @Stored("removal") @Nullable Requester removal,
+            @Stored("quiesced") @Nullable Boolean quiesced)
             implements GroupCommand {
         /** What a point's label says of the request that caused it. */
         public record Requester(

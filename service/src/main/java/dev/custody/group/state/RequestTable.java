@@ -60,7 +60,9 @@ public final class RequestTable {
         }
 
         public boolean hasActed() {
-            return result.outcome() == Outcome.DONE || result.outcome() == Outcome.RUNNING;
+            return result.outcome() == Outcome.DONE
+                    || result.outcome() == Outcome.RUNNING
+                    || result.reason() == RefusalReason.NOT_QUIESCED;
         }
 
         /** Returns whether this entry, rather than a new evaluation, answers the attempt. */

@@ -146,15 +146,17 @@ public final class RetentionClock {
     private static long computeKeepMillis(Backup point, List<PointSchedule> candidates) {
         long keepMillis = 0;
         for (PointSchedule schedule : candidates) {
-            if (keepMillis == 0 || isLastOfPeriod(point, schedule)) {
+            if (keepMillis == 0 || isRetainedBy(point, schedule)) {
                 keepMillis = Math.max(keepMillis, schedule.keepMillis());
             }
         }
         return keepMillis;
     }
 
-    private static boolean isLastOfPeriod(Backup point, PointSchedule schedule) {
+    private static boolean isRetainedBy(Backup point, PointSchedule schedule) {
         return point.supersededTimeMillis() == null
-                || schedule.separatesTimes(point.group(), point.sealTimeMillis(), point.supersededTimeMillis());
+                || (schedule.quiesce()
+                        ? point.quiesced() != null
+                        : schedule.separatesTimes(point.group(), point.sealTimeMillis(), point.supersededTimeMillis()));
     }
 }

@@ -82,6 +82,7 @@ public record StoredBackup(
                 null,
                 HoldRecord.NONE,
                 chain.getLineage(),
+                null,
                 null);
         List<String> forkDiskNames = fork.snapshot().findOtherDiskOrder(layout);
         return new StoredBackup(label, layout, chain.getHeadLayerId(), fork.layerId(), forkDiskNames);
@@ -143,7 +144,8 @@ public record StoredBackup(
                 point.retentionMillis(),
                 HoldRecord.NONE,
                 chain.getLineage(),
-                null);
+                null,
+                point.quiesced());
         return new StoredBackup(label, layout, chain.getHeadLayerId(), Layers.EMPTY, null, null, !point.localOnly());
     }
 
@@ -178,6 +180,7 @@ public record StoredBackup(
                 null,
                 HoldRecord.NONE,
                 snapshot.lineage(),
+                null,
                 null);
         return new StoredBackup(
                 label, layout, newest.layerId(), fork.layerId(), fork.snapshot().findOtherDiskOrder(layout));

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Runs each probe or hook as a child process, which a virtual thread awaits. Both maps follow a reloaded configuration. */
+/** Runs each probe or hook as a child process, which a virtual thread awaits. The maps follow a reloaded configuration. */
 public final class ProcessCommands implements HostCommands {
     /** A takeover of thousands of groups must not overload the DNS server, or whatever else a hook calls. */
     private static final int MAX_RUNNING_HOOK_COUNT = 32;
@@ -32,6 +32,7 @@ public final class ProcessCommands implements HostCommands {
     private final String region;
     private final Supplier<Map<String, CommandDefinition>> probesByDriver;
     private final Supplier<Map<String, CommandDefinition>> hooks;
+    private final Supplier<Map<String, FreezeDefinition>> freezesByDriver;
     private final Semaphore hookPermits = new Semaphore(MAX_RUNNING_HOOK_COUNT, true);
 
     /** A probe may block until its server is ready, so a limit would serialize the starts. */
@@ -41,7 +42,9 @@ public final class ProcessCommands implements HostCommands {
             Path dataDirectory,
             String region,
             Supplier<Map<String, CommandDefinition>> probesByDriver,
-            Supplier<Map<String, CommandDefinition>> hooks) {
+            Supplier<Map<String, CommandDefinition>> hooks,
+            Supplier<Map<String, FreezeDefinition>> freezesByDriver) {
+        this.freezesByDriver = freezesByDriver;
         this.dataDirectory = dataDirectory;
         this.region = region;
         this.probesByDriver = probesByDriver;
@@ -64,6 +67,23 @@ public final class ProcessCommands implements HostCommands {
                         new ProcessRecordStore(dataDirectory).getWorkingDirectory(instance),
                         () -> ServerEnvironment.createProbeVariables(instance, server, region),
                         probePermits);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> freezeServer(
+            ServerInstance instance, ServerSpec server, CompletableFuture<?> thawSignal) {
+        FreezeDefinition definition = freezesByDriver.get().get(instance.driverName());
+        if (definition == null) {
+            return CompletableFuture.completedFuture(
+                    Optional.of("driver %s has no freeze_command".formatted(instance.driverName())));
+        }
+        var result = new CompletableFuture<Optional<String>>();
+        Thread.startVirtualThread(() -> new FreezeProcess(
+                        definition,
+                        new ProcessRecordStore(dataDirectory).getWorkingDirectory(instance),
+                        ServerEnvironment.createProbeVariables(instance, server, region))
+                .runFreeze(result, thawSignal));
+        return result;
     }
 
     @Override

@@ -50,7 +50,7 @@ final class GroupDefinitions {
                 null,
                 null,
                 null,
-                workload.usesRecoveryPoints() ? List.of(new GroupFile.Schedule("5s", "10s", null, null)) : null,
+                workload.usesRecoveryPoints() ? List.of(new GroupFile.Schedule("5s", "10s", null, null, null)) : null,
                 null,
                 workload.usesWitness() ? GroupSpec.OnIsolation.HOLD : null);
     }

@@ -244,7 +244,8 @@ final class HistoryBuilder {
                 Backup.ChangeList.EXACT,
                 null,
                 null,
-                false);
+                false,
+                null);
     }
 
     void failConnection(String region, String gateway) {

@@ -1,0 +1,91 @@
+package dev.custody.group.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.ServerSupervisor;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.ServerSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Freezes all of a group's servers at once, runs one task, and thaws them. A host keeps a server frozen for
+ * {@link ServerSupervisor#FREEZE_TIMEOUT} from the order's arrival, so its answer is a lease that counts from the sending.
+ */
+final class GroupFreeze {
+    /** Allows for a host's faster clock. */
+    private static final Duration LEASE =
+            ServerSupervisor.FREEZE_TIMEOUT.multipliedBy(4).dividedBy(5);
+
+    private final PrimaryContext context;
+    private final Consumer<@Nullable String> task;
+    private final long startMillis;
+    private final long ownersLogIndex;
+    private final GroupSpec spec;
+    private final Map<String, String> failuresByServer = new TreeMap<>();
+    private final List<Runnable> thaws = new ArrayList<>();
+    private int pendingCount;
+    private boolean hasEnded;
+
+    /** {@code task} receives null if every server is frozen while it runs, and otherwise the reason. */
+    GroupFreeze(PrimaryContext context, Consumer<@Nullable String> task) {
+        this.context = context;
+        this.task = task;
+        startMillis = context.getLoop().getMonotonicMillis();
+        ownersLogIndex = context.getProposed().getOwners().getLogIndex();
+        spec = getSpec();
+    }
+
+    void startFreeze(ServerControl servers) {
+        for (ServerSpec server : spec.servers()) {
+            failuresByServer.put(server.name(), server.driver() == null ? "it has no driver" : "its freeze timed out");
+            if (server.driver() != null) {
+                pendingCount++;
+                thaws.add(servers.freezeServer(server, failure -> recordAnswer(server.name(), failure)));
+            }
+        }
+        context.getLoop().schedule(pendingCount == 0 ? Duration.ZERO : LEASE, this::endFreeze);
+    }
+
+    private void recordAnswer(String serverName, @Nullable String failure) {
+        if (context.getLoop().getMonotonicMillis() - startMillis < LEASE.toMillis()) {
+            failuresByServer.compute(serverName, (_, _) -> failure);
+        }
+        if (--pendingCount == 0) {
+            endFreeze();
+        }
+    }
+
+    private void endFreeze() {
+        if (hasEnded) {
+            return;
+        }
+        hasEnded = true;
+        if (!context.isStopped()) {
+            task.accept(findFailure());
+        }
+        thaws.forEach(Runnable::run);
+    }
+
+    private @Nullable String findFailure() {
+        if (!failuresByServer.isEmpty()) {
+            String serverName = failuresByServer.keySet().iterator().next();
+            return "server %s was not frozen: %s".formatted(serverName, failuresByServer.get(serverName));
+        }
+        return context.getProposed().getOwners().getLogIndex() == ownersLogIndex
+                        && getSpec().servers().equals(spec.servers())
+                ? null
+                : "a server started, stopped or changed during the freeze";
+    }
+
+    private GroupSpec getSpec() {
+        return requireNonNull(context.getProposed().getChain().getLayout()).spec();
+    }
+}

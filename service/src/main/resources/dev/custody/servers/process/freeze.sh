@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Freezes one server, and thaws it after a line on stdin or after the timeout. It outlives the node that starts it.
+# It prints "frozen", or why the server is not.
+# Usage: freeze.sh TIMEOUT_SECONDS FREEZE_WORD_COUNT FREEZE_COMMAND... THAW_COMMAND...
+timeout_seconds=$1
+freeze_command=("${@:3:$2}")
+thaw_command=("${@:3+$2}")
+trap '' PIPE
+
+run_command() {
+  timeout --kill-after=1 "$timeout_seconds" "$@" </dev/null >&2 9>&-
+}
+
+# An earlier thaw must not end this freeze.
+exec 9>freeze.lock
+if ! flock --wait "$timeout_seconds" 9; then
+  echo "an earlier freeze has not ended"
+  exit
+fi
+if run_command "${freeze_command[@]}"; then
+  echo frozen
+  # The primary relies on the whole timeout, so the end of stdin at a crash of the node does not shorten it.
+  sleep "$timeout_seconds" 9>&- &
+  read -r -t "$timeout_seconds" && kill $!
+  wait
+else
+  echo "freeze_command ended with exit code $?"
+fi
+# A failed command may have frozen a part of the server.
+for _ in {1..10}; do
+  run_command "${thaw_command[@]}" && exit
+  sleep 1
+done
+exit 1

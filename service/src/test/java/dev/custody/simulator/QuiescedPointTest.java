@@ -1,0 +1,120 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.Backup;
+import dev.custody.model.CommandResult;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
+import dev.custody.model.PointSchedule;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A group with two managed servers, of which "slow" freezes after {@link #freezeDelay}. */
+class QuiescedPointTest {
+    private record Freeze(String serverName, long frozenMillis, CompletableFuture<Long> thawMillis) {}
+
+    private final PairFixture pair = new PairFixture();
+    private final Site north = pair.north;
+    private final List<Freeze> freezes = new ArrayList<>();
+    private Duration freezeDelay = Duration.ofSeconds(2);
+    private String freezeFailure;
+
+    QuiescedPointTest() {
+        SimulatedHost.installHosts(north, GROUP_NAME)
+                .values()
+                .forEach(host -> host.commands.freezeResult = (instance, thawSignal) -> {
+                    boolean isSlow = instance.serverName().equals("slow");
+                    Duration delay = isSlow ? freezeDelay : Duration.ZERO;
+                    freezes.add(new Freeze(
+                            instance.serverName(),
+                            host.getLoop().getWallClockMillis() + delay.toMillis(),
+                            thawSignal.thenApply(_ -> host.getLoop().getWallClockMillis())));
+                    var result = new CompletableFuture<Optional<String>>();
+                    host.getLoop()
+                            .schedule(delay, () -> result.complete(Optional.ofNullable(isSlow ? freezeFailure : null)));
+                    return result;
+                });
+        pair.restartRegion(north, _ -> {});
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        List<DiskSpec> disks = spec.listDisks();
+        BackupFixture.applySpec(
+                north,
+                spec.withServers(
+                        GROUP_NAME,
+                        List.of(
+                                new ServerSpec("fast", 1, SimulatedHost.DRIVER_NAME, Map.of(), Map.of(), disks),
+                                new ServerSpec("slow", 1, SimulatedHost.DRIVER_NAME, Map.of(), Map.of(), List.of()))));
+        pair.awaitStatus(north, status -> status.runningServers().size() == 2);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void takesThePointWhileAllServersAreFrozen() {
+        assertThat(createPoint().outcome()).isEqualTo(Outcome.DONE);
+
+        Backup point = listPoints(pair.south).findFirst().orElseThrow();
+        assertThat(point.quiesced()).isTrue();
+        assertThat(freezes).hasSize(2).allSatisfy(freeze -> {
+            assertThat(point.sealTimeMillis())
+                    .isBetween(freeze.frozenMillis(), freeze.thawMillis().getNow(0L));
+            assertThat(freeze.thawMillis().getNow(0L)).isLessThan(point.sealTimeMillis() + 1_000);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9,, its freeze timed out", "1, exit code 3, exit code 3"})
+    void recordsAFailedFreezeAndThawsEveryServer(int delaySeconds, String failure, String expectedMessage) {
+        freezeDelay = Duration.ofSeconds(delaySeconds);
+        freezeFailure = failure;
+
+        CommandResult result = createPoint();
+
+        assertThat(result.reason()).isEqualTo(RefusalReason.NOT_QUIESCED);
+        assertThat(result.message()).contains("server slow", expectedMessage);
+        assertThat(listPoints(north)).singleElement().returns(false, Backup::quiesced);
+        assertThat(freezes).hasSize(2).allMatch(freeze -> freeze.thawMillis().isDone());
+    }
+
+    @Test
+    void freezesOnceInEachPeriodOfItsEntryAndRetainsThosePoints() {
+        BackupFixture.applySpec(
+                north,
+                north.awaitDetail(GROUP_NAME)
+                        .spec()
+                        .withRecoveryPoints(
+                                List.of(new PointSchedule(5_000, 5_000), new PointSchedule(20_000, 600_000, true))));
+
+        pair.scheduler.runFor(Duration.ofSeconds(70));
+
+        List<Backup> points = listPoints(north).toList();
+        assertThat(points.subList(0, 4)).allMatch(point -> Boolean.TRUE.equals(point.quiesced()));
+        assertThat(freezes.size() / 2).isBetween(4, 5);
+        assertThat(points).anyMatch(point -> point.quiesced() == null);
+    }
+
+    private CommandResult createPoint() {
+        CommandResult result = north.runJob(
+                GROUP_NAME, JobAction.CREATE_BACKUP, false, JobTarget.describeRecoveryPoint(null, false, true));
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        return result;
+    }
+
+    private Stream<Backup> listPoints(Site site) {
+        return site.awaitReply(GROUP_NAME, PointOracle.LIST_REQUEST).backups().stream();
+    }
+}
