@@ -102,23 +102,6 @@ final class ReplicaVerificationTest {
     }
 
     @Test
-    void endsThePinsOfAPurgedGroupAtOnce() {
-        PairFixture pair = new PairFixture();
-        pair.writeBytes(pair.north, 4096);
-        pair.awaitMirrored();
-        List<Site> sites = List.of(pair.north, pair.south);
-        var pin = new GroupRequest.PinSnapshot(pair.north
-                .awaitReply(GROUP_NAME, new GroupRequest.PinSnapshot(null))
-                .snapshotId());
-        assertThat(sites).allMatch(site -> site.awaitReply(GROUP_NAME, pin).snapshotId() != null);
-
-        completeJob(pair.north, JobAction.DELETE_GROUP, JobTarget.PURGE);
-        pair.scheduler.runFor(Duration.ofSeconds(2));
-
-        assertThat(sites).allMatch(site -> site.awaitReply(GROUP_NAME, pin).snapshotId() == null);
-    }
-
-    @Test
     void refusesRebuildOfAllReplicas() {
         PairFixture pair = new PairFixture();
         List<String> nodeNames = List.copyOf(pair.north.region().listNodeNames());

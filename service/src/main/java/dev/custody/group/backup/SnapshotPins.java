@@ -50,11 +50,9 @@ public final class SnapshotPins {
         context.publish(() -> respond.accept(reply));
     }
 
-    /** A deletion ends its group's pins at once, so that a purge frees the space. */
     public void releaseIdlePins(long nowMillis) {
         for (UUID snapshotId : context.getProposed().listPinnedSnapshotIds()) {
-            if (nowMillis - lastUseMillis.computeIfAbsent(snapshotId, _ -> nowMillis) > PIN_IDLE_MILLIS
-                    || !isOfPresentGroup(context.getProposed().findPinnedSnapshot(snapshotId))) {
+            if (nowMillis - lastUseMillis.computeIfAbsent(snapshotId, _ -> nowMillis) > PIN_IDLE_MILLIS) {
                 lastUseMillis.remove(snapshotId);
                 context.propose(new GroupCommand.UnpinSnapshot(snapshotId));
             }
@@ -68,15 +66,13 @@ public final class SnapshotPins {
     private @Nullable Retained findComparableSnapshot(@Nullable UUID snapshotId) {
         SnapshotChain chain = context.getProposed().getChain();
         Retained retained = snapshotId == null ? chain.getOldest() : chain.findSnapshot(snapshotId);
-        return context.getProposed().getOrigin() == null && isOfPresentGroup(retained) ? retained : null;
-    }
-
-    private boolean isOfPresentGroup(@Nullable Retained retained) {
         Layout layout = retained == null ? null : retained.snapshot().layout();
-        Layout headLayout = context.getProposed().getChain().getLayout();
-        return layout != null
+        Layout headLayout = chain.getLayout();
+        boolean isComparable = layout != null
                 && headLayout != null
+                && context.getProposed().getOrigin() == null
                 && layout.getDeletionEpoch() == headLayout.getDeletionEpoch()
                 && layout.diskNames().isEmpty() == headLayout.diskNames().isEmpty();
+        return isComparable ? retained : null;
     }
 }
