@@ -130,6 +130,9 @@ final class MessageFuzzTest {
                 List.of(
                         new MirrorMessage.PlainChunkRequest(id, id, 1),
                         new MirrorMessage.QueryReceipt(id),
+                        new ServerMessage.FreezeOrder(1, id, server),
+                        new ServerMessage.FreezeAnswer(1, "exit code 1"),
+                        new ServerMessage.ThawOrder(1),
                         new MirrorMessage.LeaseGrant(new MirrorMessage.LeaseRequest(id, 1, 1)),
                         new ReplicationMessage.PayloadProbe(id, 1, 1, 1),
                         new ReplicationMessage.PayloadEnd(
