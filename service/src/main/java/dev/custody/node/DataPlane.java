@@ -255,6 +255,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
         Shard shard = new Shard(context, store, transfers, branchLoad);
         shard.start();
         instruments.probeLoop(loop);
+        instruments.sampleBacklog(loop, store::measureBacklog);
         instruments.addIsolationDetector(regionNetwork.startIsolationDetector());
         instruments.addHungDiskDetector(shard.getReplicaManager()::isDiskHung);
         instruments.addWaitTimes(shard.getWriteWaitTimes(), transfers.getWaitTimes());

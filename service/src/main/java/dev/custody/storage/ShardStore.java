@@ -39,8 +39,12 @@ public interface ShardStore {
 
     boolean isBackgroundPaused();
 
-    /** Returns how far checkpoints or the freeing of log and space have fallen behind: from 0 to 1, the maximum. */
-    double measureBacklog();
+    Backlog describeBacklog();
+
+    /** See {@link Backlog#level}. */
+    default double measureBacklog() {
+        return describeBacklog().level();
+    }
 
     /** Returns whether new block data must wait. */
     default boolean isBacklogged() {

@@ -1,5 +1,6 @@
 package dev.custody.simulation;
 
+import dev.custody.storage.Backlog;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.ShardStore;
@@ -68,8 +69,8 @@ public class BackloggedStore implements ShardStore {
     }
 
     @Override
-    public double measureBacklog() {
-        return isBacklogForced ? 1 : delegate.measureBacklog();
+    public Backlog describeBacklog() {
+        return isBacklogForced ? new Backlog(1, false) : delegate.describeBacklog();
     }
 
     @Override

@@ -1,38 +1,47 @@
 package dev.custody.group.primary;
 
-import dev.custody.runtime.EventLoop;
-import dev.custody.runtime.flow.TokenBucket;
+import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two limits on one group's use of the shard's log, which a light group never reaches. Its rate falls gradually as the
- * store's background work falls behind. And while other groups write too, its uncommitted bytes are bounded, because
- * each of their writes waits for the sync of those bytes.
+ * Two limits on one group's use of the shard's log, which a light group never reaches. Its <em>debt</em> is the cost of its
+ * writes that the shard's budget has not yet paid. And while other groups write too, its uncommitted bytes are bounded,
+ * because each of their writes waits for the sync of those bytes.
  */
 public final class LogLimits {
     static final long MAX_UNCOMMITTED_BYTES = 2 << 20;
 
-    /** What a group may write ahead of its rate. */
-    private static final long BURST_BYTES = 64 << 10;
+    /** The cost of four scattered blocks. */
+    static final long MAX_DEBT_BYTES = 256 << 10;
 
-    private final EventLoop loop;
     private final WriteAdmission admission;
     private final UUID groupId;
-    private final TokenBucket bucket;
+    private final List<AdmissionQueue> queues = new ArrayList<>(2);
     private long uncommittedBytes;
 
-    LogLimits(EventLoop loop, WriteAdmission admission, UUID groupId) {
-        this.loop = loop;
+    /** {@link WriteAdmission} maintains both. */
+    long debtBytes;
+
+    boolean isDebtor;
+
+    LogLimits(WriteAdmission admission, UUID groupId) {
         this.admission = admission;
         this.groupId = groupId;
-        bucket = new TokenBucket(loop.getMonotonicMillis());
+    }
+
+    /** Returns a queue that is retried after each payment of the debt. */
+    AdmissionQueue createQueue(WaitMeter meter) {
+        queues.add(new AdmissionQueue(admission, meter));
+        return queues.getLast();
     }
 
     /** Returns null if the group may log blocks now. */
     public @Nullable WaitReason findWaitReason() {
-        if (!isWithinRate()) {
+        if (!admission.allowsWrite(debtBytes)) {
             return WaitReason.STORE_BACKLOG;
         }
         return uncommittedBytes >= MAX_UNCOMMITTED_BYTES && admission.hasOtherWriter(groupId)
@@ -55,18 +64,17 @@ public final class LogLimits {
         uncommittedBytes += byteCount;
     }
 
-    void recordLoggedBytes(long byteCount) {
-        bucket.chargeTokens(byteCount);
+    UUID getGroupId() {
+        return groupId;
     }
 
-    private boolean isWithinRate() {
-        double bytesPerMillisecond = admission.computeGroupRate();
-        if (bytesPerMillisecond == Double.POSITIVE_INFINITY) {
-            bucket.clearTokens();
-            return true;
+    /** The queues take turns, one write each. */
+    void admitWaitingWrites() {
+        for (boolean hasAdmitted = true; hasAdmitted && debtBytes <= MAX_DEBT_BYTES; ) {
+            hasAdmitted = false;
+            for (AdmissionQueue queue : queues) {
+                hasAdmitted |= queue.admitNextWrite();
+            }
         }
-        // Unused rate carries over from one poll to the next, and no further.
-        bucket.refillTokens(loop.getMonotonicMillis(), bytesPerMillisecond, WriteAdmission.POLL_INTERVAL.toMillis());
-        return bytesPerMillisecond > 0 && bucket.getTokenBytes() >= -BURST_BYTES;
     }
 }

@@ -20,6 +20,7 @@ import dev.custody.model.RecoveryState;
 import dev.custody.model.RegionPair;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.EventLoop;
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.storage.CorruptDataException;
@@ -79,10 +80,10 @@ public final class PrimaryContext {
         this.space = space;
         this.stateBudget = stateBudget;
         this.admission = writeAdmission;
-        this.logLimits = new LogLimits(shard.loop(), admission, placement.groupId());
-        this.writeQueue = new AdmissionQueue(admission, admission.createWriteMeter());
+        this.logLimits = new LogLimits(admission, placement.groupId());
+        this.writeQueue = logLimits.createQueue(admission.createWriteMeter());
         this.readQueue = new AdmissionQueue(admission, new WaitMeter(shard.loop(), new WaitTimes()));
-        this.chunkQueue = new AdmissionQueue(admission, admission.createChunkMeter());
+        this.chunkQueue = logLimits.createQueue(admission.createChunkMeter());
     }
 
     public BackupReaders getBackupReaders() {
@@ -226,7 +227,14 @@ public final class PrimaryContext {
         }
         log.append(CommandCodec.encodeCommand(command), blocks);
         proposed.apply(log.getLastIndex(), command, DiscardingEditor.INSTANCE);
-        logLimits.recordLoggedBytes(blocks == null ? 0 : blocks.getByteCount());
+        if (blocks != null) {
+            boolean isStandby = proposed.getCustody().current().isStandby();
+            admission.chargeEntry(
+                    logLimits,
+                    isStandby ? TrafficClass.MIRROR : TrafficClass.FOREGROUND,
+                    blocks.getByteCount(),
+                    blocks.getExtentCount());
+        }
     }
 
     /** A region that holds custody keeps its epoch, so only a new recovery term fences the servers that ran before. */

@@ -13,7 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 
 /** The measurements that are taken on the shards' event loops. Thread-safe. */
 public final class ShardInstruments {
@@ -24,6 +26,7 @@ public final class ShardInstruments {
     private final List<BooleanSupplier> hungDiskDetectors = new CopyOnWriteArrayList<>();
     private final List<WaitTimes> writeWaitTimes = new CopyOnWriteArrayList<>();
     private final List<WaitTimes> chunkWaitTimes = new CopyOnWriteArrayList<>();
+    private final List<AtomicReference<Double>> backlogSamples = new CopyOnWriteArrayList<>();
     private final RequestCounters reads = new RequestCounters();
     private final RequestCounters writes = new RequestCounters();
 
@@ -58,6 +61,13 @@ public final class ShardInstruments {
         chunkWaitTimes.add(chunkTimes);
     }
 
+    /** Calls {@code backlogSource} on {@code loop} once a second. */
+    public void sampleBacklog(EventLoop loop, DoubleSupplier backlogSource) {
+        var sample = new AtomicReference<>(0.0);
+        backlogSamples.add(sample);
+        loop.scheduleRepeatedly(Duration.ofSeconds(1), () -> sample.set(backlogSource.getAsDouble()));
+    }
+
     public GroupClient meterDiskRequests(GroupClient client) {
         return new MeteredGroupClient(client, reads, writes);
     }
@@ -74,6 +84,11 @@ public final class ShardInstruments {
         writes.registerMeters(registry, "write");
         WaitReason.WRITE_REASONS.forEach(reason -> registerWaitCounter(registry, "write", reason, writeWaitTimes));
         WaitReason.CHUNK_REASONS.forEach(reason -> registerWaitCounter(registry, "chunk", reason, chunkWaitTimes));
+        Gauge.builder(
+                        "custody.storage.backlog.ratio",
+                        () -> backlogSamples.stream().mapToDouble(AtomicReference::get).max().orElse(0))
+                .description("The highest backlog of a shard's background work; above 0 it slows writers, and at 1 they wait")
+                .register(registry);
         Gauge.builder(
                         "custody.event.loop.delay.seconds",
                         () -> findMaxLoopDelay().toMillis() / 1000.0)

@@ -26,6 +26,9 @@ final class FoldDebt {
 
     private static final int MAX_DEBT_DIVISOR = 8;
 
+    /** A limit of this many checkpoints holds a long burst of writes. */
+    private static final int LARGE_LIMIT_CHECKPOINT_COUNT = 32;
+
     /** @param unfoldedBytes the packed runs from the root down to the fold target */
     record Usage(long baseBytes, long unfoldedBytes) {
         static final Usage NONE = new Usage(0, 0);
@@ -66,6 +69,10 @@ final class FoldDebt {
         debtBytes = Math.clamp(debtBytes + addedBytes, 0, isPayable ? Math.max(0, excessBytes) : 0);
         lastLogOffset = logOffset;
         lastFoldedBytes = foldedBytes;
+    }
+
+    boolean hasLargeLimit() {
+        return computeLimitBytes() >= (double) (LARGE_LIMIT_CHECKPOINT_COUNT * checkpointBytes);
     }
 
     boolean requiresFolds() {

@@ -49,6 +49,7 @@ public final class LogReclaimer {
     private long reclaimedOffset;
 
     private long pressureEndMillis = Long.MIN_VALUE;
+    private boolean hasFallenBehind;
 
     /** {@code roundPlanner} calls {@link #addRewrite} for all that refers to the log before a segment number. */
     LogReclaimer(
@@ -99,6 +100,11 @@ public final class LogReclaimer {
         return getNowMillis() < pressureEndMillis;
     }
 
+    /** Returns whether short steps have been too slow for the writers, at any time under the current pressure. */
+    boolean hasFallenBehind() {
+        return hasFallenBehind;
+    }
+
     /** Returns whether the disk has time for scattered writes: no round runs, and size has forced none recently. */
     boolean hasSpareCapacity() {
         return queue.isEmpty() && !isUnderPressure();
@@ -113,6 +119,7 @@ public final class LogReclaimer {
     public void startRoundIfDue() {
         while (queue.isEmpty() && !generations.isEmpty()) {
             round = null;
+            hasFallenBehind = (hasFallenBehind && isUnderPressure()) || countExcessBytes() > computeShortStepExcessBytes();
             if (countExcessBytes() >= 0) {
                 pressureEndMillis = getNowMillis() + PRESSURE_INTERVAL_COUNT * intervalMillis;
             } else if (getNowMillis() - generations.element().millis() < MAX_AGE_INTERVAL_COUNT * intervalMillis
@@ -134,7 +141,10 @@ public final class LogReclaimer {
         reclaimedOffset = last.endOffset();
     }
 
-    /** A round that size does not drive takes at least one checkpoint interval, and a small part of the disk's time. */
+    /**
+     * A round that size does not drive takes at least one checkpoint interval. It takes a small part of the disk's time, unless
+     * it would then outlast the age limit, and let reference runs accumulate.
+     */
     private Pace choosePace() {
         if (load.isBackgroundPaused()) {
             return Pace.WAIT;
@@ -146,11 +156,24 @@ public final class LogReclaimer {
         if (load.allowsFullSpeed(logBytes)) {
             return Pace.FULL_STEP;
         }
+        long excessBytes = countExcessBytes();
+        if (excessBytes > 2 * computeShortStepExcessBytes() && queue.isFoldingScatteredBlocks()) {
+            return Pace.LONG_STEP;
+        }
+        long elapsedMillis = getNowMillis() - round.startMillis();
+        double dueMillis = (1 - getRemainingFraction(round)) * intervalMillis;
+        boolean isOverdue = elapsedMillis > intervalMillis + MAX_AGE_INTERVAL_COUNT * dueMillis;
+        if (excessBytes < 0 && isOverdue && !load.yieldsToBulkTransfer()) {
+            return Pace.SHORT_STEP;
+        }
         return Pace.choosePace(
-                (double) countExcessBytes(),
-                context.options().checkpointBytes() / SHORT_STEP_EXCESS_DIVISOR,
-                getNowMillis() - round.startMillis() >= (1 - getRemainingFraction(round)) * intervalMillis
-                        && load.allowsIdleStep(queue));
+                (double) excessBytes,
+                computeShortStepExcessBytes(),
+                elapsedMillis >= dueMillis && load.allowsIdleStep(queue));
+    }
+
+    private long computeShortStepExcessBytes() {
+        return context.options().checkpointBytes() / SHORT_STEP_EXCESS_DIVISOR;
     }
 
     /** Returns by how much the log exceeds its target, counting the finished part of the round as reclaimed. */

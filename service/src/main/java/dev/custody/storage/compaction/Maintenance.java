@@ -2,6 +2,7 @@ package dev.custody.storage.compaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.storage.Backlog;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.GarbageFiles;
 import dev.custody.storage.file.SpaceMonitor;
@@ -114,12 +115,14 @@ public final class Maintenance {
     }
 
     /** Besides the log's, a shortage of space and the {@link FoldDebt} are backlogs: slower writers give rewrites time. */
-    public double measureBacklog() {
+    public Backlog describeBacklog(double checkpointBacklog) {
         double shortage = 1 - load.computeHeadroom() / SpaceMonitor.SPARE_FILE_HEADROOM;
         updateFoldDebt();
-        return Math.max(
-                reclaimer.measureBacklog(),
-                Math.min(Math.max(shortage, foldDebt.measureBacklog()), MAX_SHORTAGE_BACKLOG));
+        double byteBacklog = Math.max(checkpointBacklog, Math.min(shortage, MAX_SHORTAGE_BACKLOG));
+        double rewriteBacklog =
+                Math.max(reclaimer.measureBacklog(), Math.min(foldDebt.measureBacklog(), MAX_SHORTAGE_BACKLOG));
+        return new Backlog(
+                Math.max(byteBacklog, rewriteBacklog), rewriteBacklog > byteBacklog && !load.yieldsToBulkTransfer());
     }
 
     public LogReclaimer getReclaimer() {
@@ -189,17 +192,22 @@ public final class Maintenance {
 
     private void planLogReclaim(long endSegmentNumber) {
         long maxFoldBytes = DIRECT_FOLD_CHECKPOINT_COUNT * context.options().checkpointBytes();
-        boolean isVolumeFull = load.isVolumeFull();
+        boolean foldsScatteredBlocks = load.isVolumeFull() || !packsScatteredBlocks();
         for (RewriteTarget group : groups) {
             for (RewriteTask task : group.getPlanner()
                     .planLogReclaim(
                             endSegmentNumber,
                             runs -> group.allowsFolds()
-                                    && (RewritePlanner.isDense(runs) || isVolumeFull)
+                                    && (RewritePlanner.isDense(runs) || foldsScatteredBlocks)
                                     && Run.sumBytes(runs) <= maxFoldBytes)) {
                 reclaimer.addRewrite(new Rewrite(context, group, task, false));
             }
         }
+    }
+
+    /** Packing frees the log faster than a scattered fold, but costs a third write and only defers that fold. */
+    private boolean packsScatteredBlocks() {
+        return load.yieldsToBulkTransfer() || (reclaimer.hasFallenBehind() && foldDebt.hasLargeLimit());
     }
 
     private boolean allowsScatteredFolds() {

@@ -5,6 +5,7 @@ import static dev.custody.model.Blocks.END_ADDRESS;
 
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
+import dev.custody.storage.Backlog;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.AppendFile;
 import dev.custody.storage.file.FileKind;
@@ -194,7 +195,7 @@ final class Rewrite {
                 return 0;
             }
             MergeScan.Step step = scan.advance(
-                    isFold ? Math.min(stepBlockCount / RewriteTask.SEEK_BLOCK_COUNT, maxBlockCount) : maxBlockCount,
+                    isFold ? Math.min(stepBlockCount / Backlog.SEEK_BLOCK_COUNT, maxBlockCount) : maxBlockCount,
                     maxBlockCount);
             long dataBlockCount = step.countDataBlocks();
             if (dataBlockCount * BLOCK_BYTES > usableBytes) {
@@ -208,7 +209,7 @@ final class Rewrite {
                 outcome = destination.finisher().get();
             }
             long seekCount = task.countSeeks(step.extents().size()) + (isFirstBatch ? 4L : 1L);
-            return (dataBlockCount + seekCount * RewriteTask.SEEK_BLOCK_COUNT) * BLOCK_BYTES;
+            return (dataBlockCount + seekCount * Backlog.SEEK_BLOCK_COUNT) * BLOCK_BYTES;
         } catch (CorruptDataException damage) {
             outcome = new Outcome.Failed(damage);
             return 0;

@@ -3,6 +3,7 @@ package dev.custody.storage.compaction;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.storage.Backlog;
 import dev.custody.storage.Layers;
 import dev.custody.storage.layer.BlockSource;
 import dev.custody.storage.layer.LayerImage;
@@ -193,7 +194,7 @@ public final class RewritePlanner {
     }
 
     public static boolean isDense(long extentCount, long dataBlockCount) {
-        return extentCount <= FREE_EXTENT_COUNT + dataBlockCount / RewriteTask.SEEK_BLOCK_COUNT;
+        return extentCount <= FREE_EXTENT_COUNT + dataBlockCount / Backlog.SEEK_BLOCK_COUNT;
     }
 
     void recordReplacement(List<Run> oldRuns, List<Run> replacement) {
@@ -318,9 +319,11 @@ public final class RewritePlanner {
     }
 
     private RewriteTask claimFold(List<Run> runs) {
-        // Scattered masks would cut the fold into scattered writes, and fragment the base.
-        List<Run> masks =
-                listMasks(runs).stream().filter(mask -> isDense(List.of(mask))).toList();
+        // Scattered masks would cut the fold of a dense run into scattered writes, and fragment the base.
+        boolean isScattered = 2 * Run.sumBytes(runs.stream().filter(run -> isDense(List.of(run))).toList()) < Run.sumBytes(runs);
+        List<Run> masks = listMasks(runs).stream()
+                .filter(mask -> isScattered || isDense(List.of(mask)))
+                .toList();
         return claimTask(new RewriteTask.Fold(runs, masks, tree.getBase(), !isPartlyFolded(runs)));
     }
 

@@ -3,6 +3,7 @@ package dev.custody.storage.compaction;
 import dev.custody.runtime.flow.DutyCycle;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.RewriteTask;
 import dev.custody.storage.log.WriteAheadLog;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -73,6 +74,12 @@ final class RewriteQueue {
 
     boolean hasBulkInput() {
         return rewrites.stream().anyMatch(Rewrite::hasBulkInput);
+    }
+
+    boolean isFoldingScatteredBlocks() {
+        return !rewrites.isEmpty()
+                && rewrites.element().getTask() instanceof RewriteTask.Fold fold
+                && !RewritePlanner.isDense(fold.inputs());
     }
 
     /** Returns the input that the queued rewrites have not yet passed. */

@@ -1,6 +1,7 @@
 package dev.custody.storage.engine;
 
 import dev.custody.runtime.EventLoop;
+import dev.custody.storage.Backlog;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.ShardStore;
@@ -132,8 +133,8 @@ public final class DiskShardStore implements ShardStore {
     }
 
     @Override
-    public double measureBacklog() {
-        return Math.max(services.checkpointer().measureBacklog(), maintenance.measureBacklog());
+    public Backlog describeBacklog() {
+        return maintenance.describeBacklog(services.checkpointer().measureBacklog());
     }
 
     @Override

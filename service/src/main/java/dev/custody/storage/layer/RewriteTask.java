@@ -2,6 +2,7 @@ package dev.custody.storage.layer;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
+import static dev.custody.storage.Backlog.SEEK_BLOCK_COUNT;
 
 import dev.custody.storage.file.StorageContext;
 import java.util.List;
@@ -9,9 +10,6 @@ import java.util.stream.Stream;
 
 /** Background work on consecutive runs of a group, which leaves every layer's content unchanged. */
 public sealed interface RewriteTask {
-    /** A scattered write takes a disk about as long as this many adjacent blocks. */
-    int SEEK_BLOCK_COUNT = 16;
-
     /** A scattered read is cheaper: it may be cached, and no sync of the log waits for it. */
     int READS_PER_SEEK = 8;
 

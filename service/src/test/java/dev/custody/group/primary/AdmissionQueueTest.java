@@ -3,14 +3,17 @@ package dev.custody.group.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.runtime.flow.WaitTimes;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.storage.Backlog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,11 +27,11 @@ class AdmissionQueueTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private double backlog;
-    private final WriteAdmission admission = new WriteAdmission(loop, () -> backlog, new WaitTimes());
-    private final LogLimits heavyLimits = new LogLimits(loop, admission, HEAVY_ID);
-    private final LogLimits lightLimits = new LogLimits(loop, admission, LIGHT_ID);
-    private final AdmissionQueue heavyQueue = new AdmissionQueue(admission, admission.createWriteMeter());
-    private final AdmissionQueue lightQueue = new AdmissionQueue(admission, admission.createWriteMeter());
+    private final WriteAdmission admission = new WriteAdmission(loop, () -> new Backlog(backlog, true), new WaitTimes());
+    private final LogLimits heavyLimits = new LogLimits(admission, HEAVY_ID);
+    private final LogLimits lightLimits = new LogLimits(admission, LIGHT_ID);
+    private final AdmissionQueue heavyQueue = heavyLimits.createQueue(admission.createWriteMeter());
+    private final AdmissionQueue lightQueue = lightLimits.createQueue(admission.createWriteMeter());
     private final List<Integer> admittedIndexes = new ArrayList<>();
 
     @ParameterizedTest
@@ -54,7 +57,7 @@ class AdmissionQueueTest {
 
         IntStream.range(0, 100).forEach(index -> {
             lightQueue.submitWrite(() -> lightLimits.runIfWithinLimits(() -> {
-                lightLimits.recordLoggedBytes(4096);
+                admission.chargeEntry(lightLimits, TrafficClass.FOREGROUND, 4096, 1);
                 lightIndexes.add(index);
             }));
             assertThat(lightIndexes).endsWith(index);
@@ -62,6 +65,33 @@ class AdmissionQueueTest {
         });
 
         assertThat(heavyQueue.hasWaitingWrites()).isTrue();
+    }
+
+    @Test
+    void sharesOneBudgetAmongAllGroups() {
+        backlog = 0.5;
+        List<LongAdder> byteCounts = IntStream.range(0, 100)
+                .mapToObj(index -> startWriter(index, TrafficClass.FOREGROUND, 128 << 10))
+                .toList();
+
+        scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(byteCounts)
+                .allSatisfy(count -> assertThat(count.sum()).isCloseTo(2_560L * MIB / 100, withinPercentage(5)));
+    }
+
+    @Test
+    void dividesBudgetByCostAndTrafficClass() {
+        backlog = 0.5;
+        LongAdder sequentialBytes = startWriter(1, TrafficClass.FOREGROUND, MIB);
+        LongAdder scatteredBytes = startWriter(2, TrafficClass.FOREGROUND, 4096);
+        LongAdder mirroredBytes = startWriter(3, TrafficClass.MIRROR, MIB);
+
+        scheduler.runFor(Duration.ofSeconds(3));
+
+        assertThat(sequentialBytes.sum()).isCloseTo(256L * MIB, withinPercentage(5));
+        assertThat(scatteredBytes.sum()).isCloseTo(256L * MIB / Backlog.SEEK_BLOCK_COUNT, withinPercentage(5));
+        assertThat(mirroredBytes.sum()).isCloseTo(256L * MIB, withinPercentage(5));
     }
 
     @Test
@@ -121,10 +151,24 @@ class AdmissionQueueTest {
         assertThat(times.getMillis(WaitReason.UNCOMMITTED_BYTES)).isZero();
     }
 
+    /** Returns the admitted bytes of a group that always has a waiting write. */
+    private LongAdder startWriter(int groupIndex, TrafficClass trafficClass, int byteCount) {
+        var limits = new LogLimits(admission, new UUID(3, groupIndex));
+        AdmissionQueue queue = limits.createQueue(admission.createWriteMeter());
+        var admittedBytes = new LongAdder();
+        for (int count = 0; count < (1 << 30) / Math.max(byteCount, 64 << 10); count++) {
+            queue.submitWrite(() -> limits.runIfWithinLimits(() -> {
+                admission.chargeEntry(limits, trafficClass, byteCount, 1);
+                admittedBytes.add(byteCount);
+            }));
+        }
+        return admittedBytes;
+    }
+
     private void submitHeavyWrites(int writeCount) {
         IntStream.range(0, writeCount)
                 .forEach(index -> heavyQueue.submitWrite(() -> heavyLimits.runIfWithinLimits(() -> {
-                    heavyLimits.recordLoggedBytes(MIB);
+                    admission.chargeEntry(heavyLimits, TrafficClass.FOREGROUND, MIB, 1);
                     heavyLimits.addUncommittedBytes(MIB);
                     admittedIndexes.add(index);
                 })));

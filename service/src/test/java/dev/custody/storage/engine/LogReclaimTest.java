@@ -83,19 +83,55 @@ class LogReclaimTest {
     }
 
     @Test
-    void foldsScatteredBlocksWithinSpaceLimitOnlyAfterTheLoadHasEnded() {
-        int baseBlockCount = 64 * 256;
+    void writesScatteredBlocksTwice() {
+        int writeCount = 200;
+        for (int index = 0; index < writeCount; index++) {
+            writeScatteredBlocks(index);
+            waitForReclaim();
+        }
+        fixture.finishBackgroundWork();
+
+        assertThat(volume.countWrittenBytes(FileKind.RUN::matchesName)).isZero();
+        assertThat(volume.getWrittenByteCount()).isLessThan(writeCount * 16L * BLOCK_BYTES * 205 / 100);
+        assertThat(fixture.readVersions(ROOT)).hasSize(writeCount * 16);
+    }
+
+    @Test
+    void foldsNoScatteredBlockThatIsOverwrittenWhileInTheLog() {
+        for (int index = 0; index < 400; index++) {
+            writeScatteredBlocks(index % 16);
+            waitForReclaim();
+        }
+
+        assertThat(volume.getWrittenByteCount()).isLessThan(400 * 16L * BLOCK_BYTES * 105 / 100);
+    }
+
+    @Test
+    void packsScatteredBlocksDuringBulkTransfer() {
+        for (int index = 0; index < 200; index++) {
+            fixture.activity.recordBulkTransfer(fixture.getLoop().getMonotonicMillis());
+            writeScatteredBlocks(index);
+        }
+
+        assertThat(fixture.listFiles(FileKind.RUN)).isNotEmpty();
+        assertThat(fixture.listFiles(FileKind.BASE_DATA)).isEmpty();
+    }
+
+    @Test
+    void defersFoldOfScatteredBurstOnLargeBaseUntilTheLoadHasEnded() {
+        int baseBlockCount = 160 * 256;
         for (int offset = 0; offset < baseBlockCount; offset += 256) {
             fixture.write(ROOT, TestBlocks.createData(100_000L + offset, 256, 1));
         }
         fixture.finishBackgroundWork();
         long baseWrittenBytes = volume.countWrittenBytes(FileKind.BASE_DATA::matchesName);
-        int writeCount = 200;
+        int writeCount = 400;
         for (int index = 0; index < writeCount; index++) {
             writeScatteredBlocks(index);
         }
         assertThat(fixture.listFiles(FileKind.RUN)).isNotEmpty();
-        assertThat(volume.countWrittenBytes(FileKind.BASE_DATA::matchesName)).isEqualTo(baseWrittenBytes);
+        assertThat(volume.countWrittenBytes(FileKind.BASE_DATA::matchesName))
+                .isLessThan(baseWrittenBytes + writeCount * 16L * BLOCK_BYTES / 2);
 
         fixture.finishBackgroundWork();
 
@@ -167,12 +203,12 @@ class LogReclaimTest {
         assertThat(fixture.listFiles(FileKind.INDEX)).isNotEmpty();
 
         volume.crash(new SplittableRandom(1));
-        fixture.restart();
-        fixture.applyAll();
-        fixture.finishBackgroundWork();
+        var restarted = new StoreFixture(volume, OPTIONS);
+        restarted.applyAll();
+        restarted.finishBackgroundWork();
 
         assertThat(volume.listFiles()).hasSize(5);
-        assertThat(fixture.readVersions(ROOT)).hasSize(40 * 16);
+        assertThat(restarted.readVersions(ROOT)).hasSize(40 * 16);
     }
 
     @Test
@@ -185,6 +221,11 @@ class LogReclaimTest {
         fixture.scheduler.runFor(Duration.ofMillis(100));
 
         assertThat(fixture.listFiles(FileKind.INDEX)).isNotEmpty();
+    }
+
+    private void waitForReclaim() {
+        fixture.scheduler.runUntil(
+                "the backlog falls", () -> fixture.getStore().measureBacklog() < 0.3, Duration.ofSeconds(5));
     }
 
     private void writeScatteredBlocks(int writeIndex) {
