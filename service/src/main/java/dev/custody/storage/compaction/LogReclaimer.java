@@ -6,13 +6,15 @@ import dev.custody.storage.log.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the blocks in the oldest part of the log are copied out of it, in rounds of about one checkpoint. The
  * later that happens, the more of them have been overwritten. A long log is reclaimed exactly as fast as it grows, so
  * writers see a steady load on the disk.
+ *
+ * <p>The log's target has an <em>extension</em>, which uses ample space to save work. It grows while a round waits for
+ * blocks to become foldable, and by the writes that cost less than those being reclaimed. Each later round reduces it.
  */
 public final class LogReclaimer {
     /** The log that is kept while space is ample, in eighths of a checkpoint: four, and time for the last of them to complete. */
@@ -30,16 +32,41 @@ public final class LogReclaimer {
     /** A shard counts as busy for this many intervals, so that a slow disk does not make it start scattered folds too. */
     private static final int PRESSURE_INTERVAL_COUNT = 3;
 
-    /** The log that one checkpoint has indexed. */
-    private record Generation(long endSegmentNumber, long endOffset, long millis) {}
+    /** The extension is at most this many checkpoints, and at most the fraction below of the available space. */
+    private static final int MAX_EXTENSION_CHECKPOINT_COUNT = 128;
 
-    private record Round(long logBytes, long inputBytes, long startMillis) {}
+    private static final int EXTENSION_SPACE_DIVISOR = 16;
+
+    /** A round takes this fraction of its log from the extension, or half if that is above its maximum. */
+    private static final int EXTENSION_DECAY_DIVISOR = 16;
+
+    /** Waiting saves little if the previous round wrote less than this fraction of its log, because the rest was overwritten. */
+    private static final int MIN_OUTPUT_DIVISOR = 4;
+
+    interface RoundPlanner {
+        /** Calls {@link #addRewrite} for all that refers to the log before {@code endSegmentNumber}. */
+        void planRound(long endSegmentNumber);
+
+        /** Returns whether that round would pack many blocks that a later one could fold. */
+        boolean gainsFromWaiting(long endSegmentNumber);
+    }
+
+    /** The log that one checkpoint has indexed. */
+    private record Generation(long endSegmentNumber, long endOffset, long costOffset, long millis) {}
+
+    private record LogEnd(long endOffset, long costOffset, long millis) {}
+
+    /**
+     * @param creditBytes by how much its end reduces the excess
+     * @param start the end of the log when the round started
+     */
+    private record Round(long logBytes, long creditBytes, long costBytes, long inputBytes, LogEnd start) {}
 
     private final StorageContext context;
     private final WriteAheadLog writeAheadLog;
     private final ShardLoad load;
     private final RewriteQueue queue;
-    private final LongConsumer roundPlanner;
+    private final RoundPlanner roundPlanner;
     private final Deque<Generation> generations = new ArrayDeque<>();
     private final CoalescedTask roundCheck;
     private final long intervalMillis;
@@ -48,15 +75,22 @@ public final class LogReclaimer {
     /** Where the log starts once the current round is complete. */
     private long reclaimedOffset;
 
+    private long reclaimedCostOffset;
+    private long extensionBytes;
+
+    /** What the rewrites of the latest round have written. */
+    private long outputBytes;
+
+    private boolean wasLastRoundCostly;
+    private boolean isPostponed;
     private long pressureEndMillis = Long.MIN_VALUE;
     private boolean hasFallenBehind;
 
-    /** {@code roundPlanner} calls {@link #addRewrite} for all that refers to the log before a segment number. */
     LogReclaimer(
             StorageContext context,
             WriteAheadLog writeAheadLog,
             ShardLoad load,
-            LongConsumer roundPlanner,
+            RoundPlanner roundPlanner,
             Consumer<Rewrite> onEnd) {
         this.context = context;
         this.writeAheadLog = writeAheadLog;
@@ -65,6 +99,7 @@ public final class LogReclaimer {
         intervalMillis = context.options().checkpointInterval().toMillis();
         roundCheck = new CoalescedTask(context.loop(), this::startRoundIfDue);
         queue = new RewriteQueue(context, writeAheadLog, _ -> choosePace(), rewrite -> {
+            outputBytes += rewrite.getWrittenBytes();
             onEnd.accept(rewrite);
             roundCheck.scheduleRun();
         });
@@ -73,11 +108,12 @@ public final class LogReclaimer {
     /** Accounts for the log that earlier processes have indexed, which precedes offset 0. */
     void adoptGeneration(long endSegmentNumber, long byteCount) {
         reclaimedOffset = -byteCount;
-        addGeneration(endSegmentNumber, 0);
+        reclaimedCostOffset = -byteCount;
+        addGeneration(endSegmentNumber, 0, 0);
     }
 
-    public void addGeneration(long endSegmentNumber, long endOffset) {
-        generations.add(new Generation(endSegmentNumber, endOffset, getNowMillis()));
+    public void addGeneration(long endSegmentNumber, long endOffset, long costOffset) {
+        generations.add(new Generation(endSegmentNumber, endOffset, costOffset, getNowMillis()));
     }
 
     void addRewrite(Rewrite rewrite) {
@@ -92,7 +128,7 @@ public final class LogReclaimer {
     double measureBacklog() {
         double maxExcessBytes =
                 (double) BACKLOG_CHECKPOINT_COUNT * context.options().checkpointBytes();
-        return Math.clamp(countExcessBytes() / maxExcessBytes, 0, 1);
+        return isPostponed ? 0 : Math.clamp(countExcessBytes() / maxExcessBytes, 0, 1);
     }
 
     /** Returns whether the size of the log has forced a round recently. */
@@ -105,45 +141,86 @@ public final class LogReclaimer {
         return hasFallenBehind;
     }
 
+    /** Returns whether a round that is due waits for its blocks to become foldable. */
+    boolean isPostponed() {
+        return isPostponed;
+    }
+
     /** Returns whether the disk has time for scattered writes: no round runs, and size has forced none recently. */
     boolean hasSpareCapacity() {
         return queue.isEmpty() && !isUnderPressure();
     }
 
     public void startRoundIfLogIsLong() {
-        if (queue.isEmpty() && !generations.isEmpty() && countExcessBytes() >= 0) {
+        if (queue.isEmpty() && !isPostponed && !generations.isEmpty() && countExcessBytes() >= 0) {
             roundCheck.scheduleRun();
         }
     }
 
     public void startRoundIfDue() {
         while (queue.isEmpty() && !generations.isEmpty()) {
-            round = null;
-            hasFallenBehind = (hasFallenBehind && isUnderPressure()) || countExcessBytes() > computeShortStepExcessBytes();
-            if (countExcessBytes() >= 0) {
+            finishRound();
+            long overTargetBytes = Math.max(0, countExcessBytes() + extensionBytes);
+            extensionBytes = isPostponed ? overTargetBytes : Math.min(extensionBytes, overTargetBytes);
+            boolean isOld = getNowMillis() - generations.element().millis() >= MAX_AGE_INTERVAL_COUNT * intervalMillis;
+            boolean isLong = countExcessBytes() >= 0;
+            hasFallenBehind =
+                    (hasFallenBehind && isUnderPressure()) || countExcessBytes() > computeShortStepExcessBytes();
+            isPostponed = isLong
+                    && !isOld
+                    && wasLastRoundCostly
+                    && overTargetBytes < computeMaxExtensionBytes()
+                    && roundPlanner.gainsFromWaiting(findLastGeneration().endSegmentNumber());
+            if (isLong) {
                 pressureEndMillis = getNowMillis() + PRESSURE_INTERVAL_COUNT * intervalMillis;
-            } else if (getNowMillis() - generations.element().millis() < MAX_AGE_INTERVAL_COUNT * intervalMillis
-                    && !load.allowsEarlyRound(writeAheadLog.getEndOffset() - reclaimedOffset)) {
+            }
+            if (isPostponed
+                    || !(isLong || isOld || load.allowsEarlyRound(writeAheadLog.getEndOffset() - reclaimedOffset))) {
                 return;
             }
             startRound();
         }
     }
 
-    private void startRound() {
+    /** Returns the newest generation of the next round. */
+    private Generation findLastGeneration() {
         long maxEndOffset = reclaimedOffset + context.options().checkpointBytes() * 3 / 2;
-        Generation last = generations.remove();
-        while (!generations.isEmpty() && generations.element().endOffset() <= maxEndOffset) {
-            last = generations.remove();
-        }
-        roundPlanner.accept(last.endSegmentNumber());
-        round = new Round(last.endOffset() - reclaimedOffset, queue.getRemainingBytes(), getNowMillis());
+        return generations.stream()
+                .takeWhile(generation -> generation.endOffset() <= maxEndOffset)
+                .reduce(generations.element(), (_, next) -> next);
+    }
+
+    private void startRound() {
+        Generation last = findLastGeneration();
+        generations.remove();
+        generations.removeIf(generation -> generation.endOffset() <= last.endOffset());
+        roundPlanner.planRound(last.endSegmentNumber());
+        long logBytes = last.endOffset() - reclaimedOffset;
+        int decayDivisor = extensionBytes > computeMaxExtensionBytes() ? 2 : EXTENSION_DECAY_DIVISOR;
+        long decayBytes = Math.min(extensionBytes, logBytes / decayDivisor);
+        extensionBytes -= decayBytes;
+        round = new Round(
+                logBytes,
+                logBytes - decayBytes,
+                last.costOffset() - reclaimedCostOffset,
+                queue.getRemainingBytes(),
+                new LogEnd(writeAheadLog.getEndOffset(), writeAheadLog.getCostOffset(), getNowMillis()));
         reclaimedOffset = last.endOffset();
+        reclaimedCostOffset = last.costOffset();
+        outputBytes = 0;
+    }
+
+    private void finishRound() {
+        if (round != null) {
+            extensionBytes += countCheapBytes(round);
+            wasLastRoundCostly = outputBytes * MIN_OUTPUT_DIVISOR > round.logBytes();
+            round = null;
+        }
     }
 
     /**
      * A round that size does not drive takes at least one checkpoint interval. It takes a small part of the disk's time, unless
-     * it would then outlast the age limit, and let reference runs accumulate.
+     * the log is extended or the round would outlast the age limit, because reads search every reference run.
      */
     private Pace choosePace() {
         if (load.isBackgroundPaused()) {
@@ -160,9 +237,9 @@ public final class LogReclaimer {
         if (excessBytes > 2 * computeShortStepExcessBytes() && queue.isFoldingScatteredBlocks()) {
             return Pace.LONG_STEP;
         }
-        long elapsedMillis = getNowMillis() - round.startMillis();
+        long elapsedMillis = getNowMillis() - round.start().millis();
         double dueMillis = (1 - getRemainingFraction(round)) * intervalMillis;
-        boolean isOverdue = elapsedMillis > intervalMillis + MAX_AGE_INTERVAL_COUNT * dueMillis;
+        boolean isOverdue = extensionBytes > 0 || elapsedMillis > intervalMillis + MAX_AGE_INTERVAL_COUNT * dueMillis;
         if (excessBytes < 0 && isOverdue && !load.yieldsToBulkTransfer()) {
             return Pace.SHORT_STEP;
         }
@@ -178,11 +255,34 @@ public final class LogReclaimer {
 
     /** Returns by how much the log exceeds its target, counting the finished part of the round as reclaimed. */
     private long countExcessBytes() {
-        long roundBytes = round == null ? 0 : (long) (round.logBytes() * getRemainingFraction(round));
+        long roundBytes = round == null
+                ? 0
+                : (long) (round.creditBytes() * getRemainingFraction(round)) - countCheapBytes(round);
         return writeAheadLog.getEndOffset()
                 - reclaimedOffset
                 + roundBytes
+                - extensionBytes
                 - (long) (load.computeHeadroom() * context.options().checkpointBytes() * TARGET_EIGHTHS / 8);
+    }
+
+    /**
+     * Returns the part of the log since the round's start that extends the target. A byte of a long extent then waits only for
+     * as much reclaim as it will cost, and not for the fold of one scattered byte.
+     */
+    private long countCheapBytes(Round current) {
+        long appendedBytes = writeAheadLog.getEndOffset() - current.start().endOffset();
+        long appendedCostBytes = writeAheadLog.getCostOffset() - current.start().costOffset();
+        double equivalentBytes = (double) appendedCostBytes * current.logBytes() / Math.max(1, current.costBytes());
+        return Math.clamp(
+                appendedBytes - (long) equivalentBytes, 0, Math.max(0, computeMaxExtensionBytes() - extensionBytes));
+    }
+
+    private long computeMaxExtensionBytes() {
+        return load.computeHeadroom() < 1
+                ? 0
+                : Math.min(
+                        MAX_EXTENSION_CHECKPOINT_COUNT * context.options().checkpointBytes(),
+                        load.getAvailableBytes() / EXTENSION_SPACE_DIVISOR);
     }
 
     private double getRemainingFraction(Round current) {

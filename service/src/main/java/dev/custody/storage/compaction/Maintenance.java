@@ -25,7 +25,7 @@ import java.util.function.Predicate;
  * Starts a shard's rewrites and applies their outcomes. There are three queues, so that reclaiming the log never waits
  * for a rewrite of packed runs, and a small rewrite never waits for a large one.
  */
-public final class Maintenance {
+public final class Maintenance implements LogReclaimer.RoundPlanner {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
 
@@ -34,6 +34,9 @@ public final class Maintenance {
 
     /** The input of a fold that writers may have to wait for, in checkpoints. */
     private static final int DIRECT_FOLD_CHECKPOINT_COUNT = 4;
+
+    /** A round does not wait for less than this fraction of a checkpoint, so that a light group holds up no other. */
+    private static final int MIN_AWAITED_DIVISOR = 8;
 
     /** Below this, a fold is worth its scattered writes for the overwritten blocks that it frees, and nothing is paced. */
     private static final double LOW_HEADROOM = 0.25;
@@ -93,7 +96,7 @@ public final class Maintenance {
         this.groups = groups;
         foldDebt = new FoldDebt(context.options().checkpointBytes());
         WriteAheadLog writeAheadLog = load.writeAheadLog();
-        reclaimer = new LogReclaimer(context, writeAheadLog, load, this::planLogReclaim, this::completeRewrite);
+        reclaimer = new LogReclaimer(context, writeAheadLog, load, this, this::completeRewrite);
         indexMerger = new BulkIndexMerger(context);
         smallRewrites = new RewriteQueue(context, writeAheadLog, this::choosePace, this::completeRewrite);
         largeRewrites = new RewriteQueue(context, writeAheadLog, this::choosePace, this::completeRewrite);
@@ -190,8 +193,9 @@ public final class Maintenance {
         return defersBulkRuns ? Run::isPacked : Run::holdsOwnData;
     }
 
-    private void planLogReclaim(long endSegmentNumber) {
-        long maxFoldBytes = DIRECT_FOLD_CHECKPOINT_COUNT * context.options().checkpointBytes();
+    @Override
+    public void planRound(long endSegmentNumber) {
+        long maxFoldBytes = computeMaxDirectFoldBytes();
         boolean foldsScatteredBlocks = load.isVolumeFull() || !packsScatteredBlocks();
         for (RewriteTarget group : groups) {
             for (RewriteTask task : group.getPlanner()
@@ -203,6 +207,22 @@ public final class Maintenance {
                 reclaimer.addRewrite(new Rewrite(context, group, task, false));
             }
         }
+    }
+
+    @Override
+    public boolean gainsFromWaiting(long endSegmentNumber) {
+        boolean foldsScatteredBlocks = !packsScatteredBlocks();
+        long awaitedBytes = groups.stream()
+                .filter(RewriteTarget::allowsFolds)
+                .map(group -> group.getPlanner().listAwaitedRuns(endSegmentNumber, computeMaxDirectFoldBytes()))
+                .filter(runs -> foldsScatteredBlocks || RewritePlanner.isDense(runs))
+                .mapToLong(Run::sumBytes)
+                .sum();
+        return awaitedBytes >= context.options().checkpointBytes() / MIN_AWAITED_DIVISOR;
+    }
+
+    private long computeMaxDirectFoldBytes() {
+        return DIRECT_FOLD_CHECKPOINT_COUNT * context.options().checkpointBytes();
     }
 
     /** Packing frees the log faster than a scattered fold, but costs a third write and only defers that fold. */
@@ -224,6 +244,7 @@ public final class Maintenance {
         }
         long remainingBytes = unplannedGroups.isEmpty() ? queue.getRemainingBytes() : Long.MAX_VALUE;
         boolean isUrgent = load.allowsFullSpeed(remainingBytes)
+                || (reclaimer.isPostponed() && !load.yieldsToBulkTransfer())
                 || load.computeHeadroom() < LOW_HEADROOM
                 || bulkRunBytes > MAX_BULK_CHECKPOINT_COUNT * context.options().checkpointBytes();
         updateFoldDebt();

@@ -125,6 +125,10 @@ final class Rewrite {
         return outcome == null ? Math.max(0, inputBytes - cursor.getPassedBytes()) : 0;
     }
 
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
     long countFoldedBytes() {
         return task instanceof RewriteTask.Fold ? cursor.getPassedBytes() : 0;
     }

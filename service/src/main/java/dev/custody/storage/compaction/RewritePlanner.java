@@ -104,6 +104,24 @@ public final class RewritePlanner {
         return tasks;
     }
 
+    /**
+     * Lists the runs of the log before {@code endSegmentNumber} that cannot be folded now, but probably soon. Those of the root await
+     * a checkpoint or a running fold. The others await the fold target, unless that lags by over {@code maxPackedBytes} of packed runs.
+     */
+    List<Run> listAwaitedRuns(long endSegmentNumber, long maxPackedBytes) {
+        Predicate<Run> isOld = run -> run.refersToLogBefore(endSegmentNumber);
+        List<Run> rootRuns = tree.listRootRuns();
+        List<Run> awaitedRuns = new ArrayList<>();
+        if (rootRuns.stream().anyMatch(run -> isClaimed(run) || (isOld.test(run) && !durableRootRuns.contains(run)))) {
+            rootRuns.stream().filter(isOld.and(run -> !isClaimed(run))).forEach(awaitedRuns::add);
+        }
+        List<Run> laterRuns = tree.listDescendantRuns(foldTargetSource.getAsLong());
+        if (Run.sumBytes(laterRuns.stream().filter(Run::isPacked).toList()) <= maxPackedBytes) {
+            laterRuns.stream().filter(isOld).forEach(awaitedRuns::add);
+        }
+        return awaitedRuns;
+    }
+
     /** Plans the folds, copy-outs and compactions of packed runs. {@code isMovable} selects the inputs of the first two. */
     List<RewriteTask> planPackedRewrites(
             Predicate<Run> isMovable,

@@ -46,8 +46,12 @@ public record ShardLoad(
         return activity.isBackgroundPaused(context.loop().getMonotonicMillis());
     }
 
+    long getAvailableBytes() {
+        return space.getAvailableBytes(writeAheadLog.countUncheckpointedBytes());
+    }
+
     boolean isVolumeFull() {
-        return space.getAvailableBytes(writeAheadLog.countUncheckpointedBytes()) == 0;
+        return getAvailableBytes() == 0;
     }
 
     /** Returns whether work on {@code byteCount} bytes need not be paced, because nobody writes or space is short. */

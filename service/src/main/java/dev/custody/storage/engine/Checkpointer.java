@@ -177,6 +177,7 @@ final class Checkpointer {
         Capture capture = new Capture(
                 writeAheadLog.rollSegment(),
                 writeAheadLog.getEndOffset(),
+                writeAheadLog.getCostOffset(),
                 groups.stream()
                         .filter(group -> !dirtyGroups.contains(group))
                         .map(DiskGroupStore::getEncodedImage)
@@ -214,7 +215,7 @@ final class Checkpointer {
         capture.retiredHolds().forEach(FileRegistry.Hold::releaseAll);
         // Each group now holds the old segments that it still refers to.
         writeAheadLog.recordCheckpoint(capture.firstSegmentNumber(), capture.logEndOffset());
-        maintenance.getReclaimer().addGeneration(capture.firstSegmentNumber(), capture.logEndOffset());
+        maintenance.getReclaimer().addGeneration(capture.firstSegmentNumber(), capture.logEndOffset(), capture.logCostOffset());
         maintenance.getReclaimer().startRoundIfDue();
         inProgress = false;
         startIfLogIsLong();
@@ -223,6 +224,7 @@ final class Checkpointer {
     private record Capture(
             long firstSegmentNumber,
             long logEndOffset,
+            long logCostOffset,
             List<byte[]> unchangedImages,
             List<GroupCheckpoint> changedGroups,
             List<FileRegistry.Hold> retiredHolds) {}

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -221,6 +222,19 @@ public final class LayerTree {
         return layers.getOrDefault(layerId, getRoot()).listPath().stream()
                 .flatMap(layer -> layer.runs.stream())
                 .toList();
+    }
+
+    /** Lists the runs of the descendants of {@code layerId}; none if there is no such layer. */
+    public List<Run> listDescendantRuns(long layerId) {
+        Set<Long> layerIds = new HashSet<>(Set.of(layerId));
+        List<Run> runs = new ArrayList<>();
+        for (Layer layer : layers.values()) {
+            if (layer.parent != null && layerIds.contains(layer.parent.id)) {
+                layerIds.add(layer.id);
+                runs.addAll(layer.runs);
+            }
+        }
+        return runs;
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.custody.storage.log;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.storage.Backlog;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.FileRegistry;
@@ -46,6 +47,7 @@ public final class WriteAheadLog {
     private int segmentLength;
 
     private long endOffset;
+    private long costOffset;
     private long durableOffset;
     private long checkpointedSegmentNumber;
     private long checkpointedOffset;
@@ -77,6 +79,7 @@ public final class WriteAheadLog {
     public void adoptSegment(long byteCount) {
         segments.addFiles(List.of(FileKind.SEGMENT.formatName(segmentNumber++)));
         endOffset += byteCount;
+        costOffset += byteCount;
         durableOffset = endOffset;
     }
 
@@ -220,6 +223,11 @@ public final class WriteAheadLog {
         return endOffset;
     }
 
+    /** Like {@link #getEndOffset}, but each record counts as its {@link Backlog#estimateFoldCostBytes cost}. */
+    public long getCostOffset() {
+        return costOffset;
+    }
+
     long getDurableOffset() {
         return durableOffset;
     }
@@ -240,6 +248,8 @@ public final class WriteAheadLog {
         pendingRecords.add(new SegmentWriter.PlacedRecord(record, segmentNumber, segmentLength));
         segmentLength = Math.addExact(segmentLength, record.countBytes());
         endOffset += record.computeWeight();
+        BlockBatch blocks = record.blocks();
+        costOffset += Backlog.estimateFoldCostBytes(record.computeWeight(), blocks == null ? 0 : blocks.getExtentCount());
         scheduleFlush();
     }
 

@@ -4,6 +4,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.storage.engine.StoreFixture.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.StorageOptions;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks when and how blocks leave the log. */
 class LogReclaimTest {
@@ -139,6 +142,56 @@ class LogReclaimTest {
         assertThat(fixture.readVersions(ROOT)).hasSize(baseBlockCount + writeCount * 16);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsBlocksInTheLogUntilTheStandbyHasThem(boolean isScattered) {
+        long headLayerId = writeWithLaggingStandby(1_600, isScattered);
+        fixture.retainLayers(headLayerId);
+        fixture.finishBackgroundWork();
+
+        assertThat(volume.getWrittenByteCount()).isLessThan(1_600 * 16L * BLOCK_BYTES * 210 / 100);
+        assertThat(fixture.listFiles(FileKind.SEGMENT)).isEmpty();
+        assertThat(fixture.readVersions(headLayerId)).hasSize(1_600 * 16);
+    }
+
+    @Test
+    void extendsLogByAtMostASixteenthOfTheAvailableSpace() {
+        volume.setCapacityBytes(100L * CHECKPOINT_BYTES);
+        fixture.createLayer(ROOT + 1, ROOT);
+        fixture.setFoldTarget(ROOT);
+        int maxSegmentCount = 0;
+        for (int index = 0; index < 800; index++) {
+            fixture.write(ROOT + 1, TestBlocks.createData(index * 16L, 16, 1));
+            maxSegmentCount = Math.max(maxSegmentCount, fixture.listFiles(FileKind.SEGMENT).size());
+        }
+
+        assertThat(maxSegmentCount).isBetween(4 * 9, 4 * 15);
+    }
+
+    @Test
+    void doesNotExtendLogForBlocksThatAreOverwritten() {
+        fixture.createLayer(ROOT + 1, ROOT);
+        fixture.setFoldTarget(ROOT);
+        for (int version = 1; version <= 400; version++) {
+            fixture.write(ROOT + 1, TestBlocks.createData(0, 16, version));
+        }
+
+        assertThat(volume.getAllocatedBytes()).isLessThan(10L * CHECKPOINT_BYTES);
+    }
+
+    @Test
+    void doesNotSlowSequentialWriterToTheRateOfEarlierScatteredOnes() {
+        for (int index = 0; index < 200; index++) {
+            writeScatteredBlocks(index);
+            waitForReclaim();
+        }
+        for (int index = 0; index < 16; index++) {
+            fixture.write(ROOT, TestBlocks.createData(100_000L + index * 128, 128, 1));
+
+            assertThat(fixture.getStore().measureBacklog()).isLessThan(0.6);
+        }
+    }
+
     @Test
     void foldsSequentialBlocksWholeUnderScatteredOverwrites() {
         for (int index = 0; index < 16; index++) {
@@ -223,16 +276,36 @@ class LogReclaimTest {
         assertThat(fixture.listFiles(FileKind.INDEX)).isNotEmpty();
     }
 
+    /** Takes a snapshot after every 5 checkpoints, which the standby acknowledges 5 later. Returns the head layer. */
+    private long writeWithLaggingStandby(int writeCount, boolean isScattered) {
+        long headLayerId = ROOT;
+        for (int index = 0; index < writeCount; index++) {
+            if (index % 80 == 0) {
+                fixture.createLayer(headLayerId + 1, headLayerId);
+                long acknowledgedId = Math.max(ROOT, headLayerId - 1);
+                fixture.retainLayers(LongStream.rangeClosed(acknowledgedId, ++headLayerId).boxed().toArray(Long[]::new));
+                fixture.setFoldTarget(acknowledgedId);
+            }
+            fixture.write(headLayerId, isScattered ? createScatteredBlocks(index) : TestBlocks.createData(index * 16L, 16, 1));
+            waitForReclaim();
+        }
+        return headLayerId;
+    }
+
     private void waitForReclaim() {
         fixture.scheduler.runUntil(
                 "the backlog falls", () -> fixture.getStore().measureBacklog() < 0.3, Duration.ofSeconds(5));
     }
 
     private void writeScatteredBlocks(int writeIndex) {
+        fixture.write(ROOT, createScatteredBlocks(writeIndex));
+    }
+
+    private static BlockBatch createScatteredBlocks(int writeIndex) {
         List<Extent> extents = LongStream.range(0, 16)
-                .map(index -> index * 1000 + 2L * writeIndex)
+                .map(index -> index * 1000 + 2L * (writeIndex % 500) + writeIndex / 500 * 16_000L)
                 .mapToObj(address -> new Extent(address, address + 1, false))
                 .toList();
-        fixture.write(ROOT, TestBlocks.createBatch(extents, 1));
+        return TestBlocks.createBatch(extents, 1);
     }
 }
