@@ -232,7 +232,13 @@ final class DiskGroupLog implements GroupLog {
                         firstIndex,
                         archive == null ? tail : archive.locateEntries(context.volume(), firstIndex, maxBytes)),
                 loaded -> {
-                    if (archive != null && firstIndex == group.getAppliedIndex() + 1) {
+                    boolean isNextApplied = firstIndex == group.getAppliedIndex() + 1;
+                    if (archive == null && isNextApplied && firstIndex < locations.getFirstTailIndex()) {
+                        // A checkpoint has archived the entries meanwhile, and applying them needs their new locations.
+                        readEntriesInBackground(firstIndex, maxBytes, onEntries, onDamage);
+                        return;
+                    }
+                    if (archive != null && isNextApplied) {
                         archiveSlots = new ArchiveSlots(archive.fileName(), firstIndex, loaded.locations());
                     }
                     onEntries.accept(loaded.entries());
