@@ -50,6 +50,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private final RewritePlanner planner;
     private final DiskGroupLog log;
     private final DiskLayers layers;
+    private final ContentReader contentReader;
     private final RunTrimmer trimmer;
     private final ChangeTracker changes;
     private final DiskCopyStaging staging;
@@ -93,6 +94,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         planner = new RewritePlanner(tree, image.layers(), context.options().checkpointBytes());
         log = new DiskGroupLog(context, this, shard, image.log());
         layers = new DiskLayers(context, this, tree, log);
+        contentReader = new ContentReader(context, tree, this::reportDamage);
         trimmer = new RunTrimmer(context);
         changes = new ChangeTracker(this, image.changeHistory());
         staging = new DiskCopyStaging(context, shard, this, image.stagedCopy());
@@ -225,6 +227,10 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     /** Returns an applied index after which no entry has written to the layer. */
     long getLastWriteIndex(long layerId) {
         return Math.max(loadedAppliedIndex, tree.getLastWriteIndex(layerId));
+    }
+
+    ContentReader getContentReader() {
+        return contentReader;
     }
 
     UUID getGroupId() {

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.storage.BlockingQueries;
-import dev.custody.storage.CacheMissException;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
@@ -20,7 +19,6 @@ import dev.custody.storage.layer.LayerTree;
 import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.Memtable;
 import dev.custody.storage.layer.MergeScan;
-import dev.custody.storage.layer.RunDirectory;
 import dev.custody.storage.log.EntryLocation;
 import dev.custody.storage.log.RecordHeader;
 import java.util.HashMap;
@@ -33,13 +31,9 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Answers block queries from a group's {@link LayerTree}. */
 final class DiskLayers implements Layers {
-    /** Copying and verifying more than this on the event loop would cost its other groups more than a hand-off does. */
-    private static final int MAX_INLINE_BLOCK_COUNT = 32;
-
     private record UncheckedSlice(BlockReader.Result result, long endAddress) {}
 
     /** Sources for another thread. They end early where their copy of a writable memtable does. */
@@ -207,17 +201,7 @@ final class DiskLayers implements Layers {
             int blockCount,
             Consumer<byte[]> onContent,
             Consumer<CorruptDataException> onDamage) {
-        // With one extent allowed per block, a single step covers the whole range.
-        int maxCount = Math.max(1, blockCount);
-        Query query = new Query(EMPTY, layerId, startAddress, startAddress + blockCount, maxCount, maxCount);
-        byte[] content = blockCount <= MAX_INLINE_BLOCK_COUNT ? readContentIfCached(query) : null;
-        if (content != null) {
-            onContent.accept(content);
-        } else {
-            List<BlockSource> sources = captureSources(query).sources();
-            RunDirectory directory = tree.findDirectory(sources, context.indexCache());
-            group.submitRead(() -> readContent(context, sources, directory, query), onContent, onDamage);
-        }
+        group.getContentReader().readBlocks(layerId, startAddress, blockCount, onContent, onDamage);
     }
 
     @Override
@@ -296,26 +280,6 @@ final class DiskLayers implements Layers {
             return copy;
         });
         return new CapturedSources(sources, endAddress[0]);
-    }
-
-    /** Leaves damage too to the background read, which reports it. */
-    private byte @Nullable [] readContentIfCached(Query query) {
-        List<BlockSource> sources = tree.listSources(EMPTY, query.layerId());
-        try {
-            return readContent(nonBlockingContext, sources, tree.findDirectory(sources, context.indexCache()), query);
-        } catch (CacheMissException | CorruptDataException _) {
-            return null;
-        }
-    }
-
-    private static byte[] readContent(
-            StorageContext readContext, List<BlockSource> sources, @Nullable RunDirectory directory, Query query) {
-        List<BlockSource> selected = directory == null
-                ? sources
-                : directory.selectSources(readContext, sources, query.startAddress(), query.endAddress());
-        var scan = new MergeScan(readContext, selected, query.startAddress(), query.endAddress());
-        MergeScan.Step step = scan.advance(query.maxExtentCount(), query.maxBlockCount());
-        return new BlockReader(readContext).readContent(step, query.layerId());
     }
 
     private ExtentSlice listSlice(MergeScan scan, int maxExtentCount) {

@@ -36,16 +36,23 @@ public final class BackgroundReads {
 
     /** Runs {@code read} on another thread, then exactly one of the two callbacks on the event loop. */
     public <T> void submitRead(Supplier<T> read, Consumer<T> onResult, Consumer<CorruptDataException> onDamage) {
+        prepareRead(read, onResult, onDamage).run();
+    }
+
+    /** Like {@link #submitRead}, but the caller starts the read by running the result, once and soon. It is pending from this call on. */
+    public <T> Runnable prepareRead(Supplier<T> read, Consumer<T> onResult, Consumer<CorruptDataException> onDamage) {
         Epoch epoch = openEpoch;
         epoch.pendingCount++;
-        waitingReads.add(() -> loop.runInBackground(() -> runRead(read, onResult, onDamage), callback -> {
-            epoch.pendingCount--;
-            runningCount--;
+        return () -> {
+            waitingReads.add(() -> loop.runInBackground(() -> runRead(read, onResult, onDamage), callback -> {
+                epoch.pendingCount--;
+                runningCount--;
+                startWaitingRead();
+                runDueActions();
+                callback.run();
+            }));
             startWaitingRead();
-            runDueActions();
-            callback.run();
-        }));
-        startWaitingRead();
+        };
     }
 
     /**

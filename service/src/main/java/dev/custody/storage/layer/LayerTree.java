@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import dev.custody.storage.file.IndexCache;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +35,14 @@ public final class LayerTree {
     /** A comparison reads three layers at once. */
     private static final int MAX_DIRECTORY_COUNT = 4;
 
-    private final Deque<RunDirectory> directories = new ArrayDeque<>(0);
+    private record CachedDirectory(RunDirectory directory, long sourceVersion) {}
+
+    private final LinkedHashMap<Long, CachedDirectory> directoriesByLayerId = new LinkedHashMap<>();
+
+    /** Rises with every change of the layers or their lists of sources. */
+    private long sourceVersion;
+
+    private long frozenSourceVersion;
 
     /** Every parent precedes its children, so the root is first. */
     private final LinkedHashMap<Long, Layer> layers = new LinkedHashMap<>();
@@ -59,6 +64,7 @@ public final class LayerTree {
     }
 
     public void createLayer(long layerId, long parentLayerId) {
+        sourceVersion++;
         Layer parent = getLayer(parentLayerId);
         addLayer(layerId, parent);
         parent.writableMemtable = null;
@@ -72,8 +78,14 @@ public final class LayerTree {
         if (layer.writableMemtable == null) {
             layer.writableMemtable = new Memtable();
             layer.memtables.add(layer.writableMemtable);
+            sourceVersion++;
         }
         return layer.writableMemtable;
+    }
+
+    /** Returns the only source of the layer's content that can still change, if it has one. */
+    public @Nullable Memtable findWritableMemtable(long layerId) {
+        return getLayer(layerId).writableMemtable;
     }
 
     public void setLastWriteIndex(long layerId, long index) {
@@ -87,6 +99,7 @@ public final class LayerTree {
     }
 
     public void retainLayers(Set<Long> layerIds) {
+        sourceVersion++;
         if (layerIds.isEmpty() || !layers.keySet().containsAll(layerIds)) {
             throw new IllegalArgumentException(
                     "layerIds=%s must be a nonempty subset of %s".formatted(layerIds, layers.keySet()));
@@ -121,21 +134,25 @@ public final class LayerTree {
                 : sources.listChanges(getLayer(baseLayerId), getLayer(layerId));
     }
 
-    /** Returns the directory for {@code sources}, a layer's content, or null if they are too few to need one. */
-    public @Nullable RunDirectory findDirectory(List<BlockSource> sources, IndexCache cache) {
-        if (Math.min(layers.size(), sources.size()) < MIN_DIRECTORY_SOURCE_COUNT) {
+    /** Returns the directory of a layer's content, or null if that has too few sources to need one. It includes a writable memtable. */
+    public @Nullable RunDirectory findDirectory(long layerId, IndexCache cache) {
+        if (layers.size() < MIN_DIRECTORY_SOURCE_COUNT) {
             return null;
         }
-        for (RunDirectory directory : directories) {
-            if (directory.hasRunsOf(sources)) {
-                return directory;
-            }
+        CachedDirectory cached = directoriesByLayerId.get(layerId);
+        if (cached != null && cached.sourceVersion() == sourceVersion) {
+            return cached.directory();
         }
-        if (directories.size() == MAX_DIRECTORY_COUNT) {
-            directories.removeLast();
+        List<BlockSource> sources = listSources(Layers.EMPTY, layerId);
+        if (sources.size() < MIN_DIRECTORY_SOURCE_COUNT) {
+            return null;
         }
-        directories.addFirst(new RunDirectory(sources, cache));
-        return directories.getFirst();
+        var directory = new RunDirectory(sources, cached == null ? null : cached.directory(), cache);
+        directoriesByLayerId.putLast(layerId, new CachedDirectory(directory, sourceVersion));
+        if (directoriesByLayerId.size() > MAX_DIRECTORY_COUNT) {
+            directoriesByLayerId.pollFirstEntry();
+        }
+        return directory;
     }
 
     /** Returns whether the fork is an ancestor of the layer, and the base descends from no layer between them. */
@@ -275,6 +292,9 @@ public final class LayerTree {
 
     /** Directs later writes to new memtables, and returns the layers with the root first. */
     public List<FrozenLayer> freezeLayers() {
+        // An unused directory would keep its memtables on the heap.
+        directoriesByLayerId.values().removeIf(cached -> cached.sourceVersion() < frozenSourceVersion);
+        frozenSourceVersion = sourceVersion;
         List<FrozenLayer> frozenLayers = new ArrayList<>();
         for (Layer layer : layers.values()) {
             layer.writableMemtable = null;
@@ -285,6 +305,7 @@ public final class LayerTree {
 
     /** Replaces memtables by their run, in whichever layer has them now. Parents are replaced before children. */
     public void replaceMemtables(List<Memtable> flushedMemtables, Run run) {
+        sourceVersion++;
         for (Layer layer : layers.values()) {
             if (layer.memtables.removeAll(flushedMemtables)) {
                 layer.runs.add(run);
@@ -300,6 +321,7 @@ public final class LayerTree {
 
     /** Replaces consecutive runs by equivalent ones, in whichever layer has them now. */
     public void replaceRuns(List<Run> oldRuns, List<Run> replacement) {
+        sourceVersion++;
         List<Run> runs = findRunList(oldRuns.getFirst());
         if (runs != null) {
             int firstIndex = runs.indexOf(oldRuns.getFirst());
@@ -320,6 +342,7 @@ public final class LayerTree {
 
     /** Completes a copy-out that {@link #isCurrent}: {@code savedRuns} hold what {@code movedRuns} hide in the root. */
     public void moveRunsToRoot(List<Run> movedRuns, List<Run> savedRuns, boolean isReverse) {
+        sourceVersion++;
         Layer layer = requireNonNull(findLayer(movedRuns.getFirst()));
         removeRuns(isReverse ? layer.undoRuns : layer.runs, 0, movedRuns);
         getRoot().runs.addAll(movedRuns);
@@ -331,6 +354,7 @@ public final class LayerTree {
 
     /** Drops the root's oldest runs, which {@code foldedBase} contains. */
     public void replaceBase(Base foldedBase, List<Run> foldedRuns) {
+        sourceVersion++;
         base = foldedBase;
         removeRuns(getRoot().runs, 0, foldedRuns);
     }

@@ -3,10 +3,11 @@ package dev.custody.storage.layer;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.IndexCache;
 import dev.custody.storage.file.StorageContext;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the newest of a fixed list of runs that has each address. A layer that lies behind 1,000 recovery points has as many runs,
@@ -16,53 +17,42 @@ public final class RunDirectory {
     private static final int PAGE_BLOCK_COUNT = 1_024;
     private static final int NO_RUN = -1;
 
+    private final List<BlockSource> sources;
     private final List<Run> runs;
+
+    /** The index in {@link #sources} of each run. */
+    private final int[] runSourceIndexes;
+
+    private final BitSet otherSourceIndexes = new BitSet();
     private final String cacheName;
 
-    /** {@code sources} are ordered oldest first. */
-    RunDirectory(List<BlockSource> sources, IndexCache cache) {
-        runs = sources.stream()
-                .filter(Run.class::isInstance)
-                .map(Run.class::cast)
+    /** {@code sources} are ordered oldest first. The pages of {@code previous} stay in use if it has the same runs. */
+    RunDirectory(List<BlockSource> sources, @Nullable RunDirectory previous, IndexCache cache) {
+        this.sources = sources;
+        runSourceIndexes = IntStream.range(0, sources.size())
+                .filter(index -> sources.get(index) instanceof Run)
+                .toArray();
+        runs = Arrays.stream(runSourceIndexes)
+                .mapToObj(index -> (Run) sources.get(index))
                 .toList();
-        cacheName = cache.generateName();
+        otherSourceIndexes.set(0, sources.size());
+        Arrays.stream(runSourceIndexes).forEach(otherSourceIndexes::clear);
+        cacheName = previous != null && previous.runs.equals(runs) ? previous.cacheName : cache.generateName();
     }
 
-    /**
-     * Returns {@code sources}, which {@link #hasRunsOf} must accept, without the runs that supply no block of the range. The search
-     * reads more indexes than the range needs, so damage is left to the read itself.
-     */
-    public List<BlockSource> selectSources(
-            StorageContext context, List<BlockSource> sources, long startAddress, long endAddress) {
-        BitSet neededRuns;
+    /** Omits the runs that supply no block of the range. The search reads more indexes than the range needs, so damage is left to the read itself. */
+    public List<BlockSource> selectSources(StorageContext context, long startAddress, long endAddress) {
         try {
-            neededRuns = findNewestRuns(context, startAddress, endAddress);
+            BitSet sourceIndexes = findNewestRuns(context, startAddress, endAddress);
+            sourceIndexes.or(otherSourceIndexes);
+            return sourceIndexes.stream().mapToObj(sources::get).toList();
         } catch (CorruptDataException _) {
             return sources;
         }
-        List<BlockSource> selected = new ArrayList<>();
-        int runIndex = 0;
-        for (BlockSource source : sources) {
-            if (!(source instanceof Run) || neededRuns.get(runIndex++)) {
-                selected.add(source);
-            }
-        }
-        return selected;
-    }
-
-    @SuppressWarnings("ReferenceEquality") // Equal copies of a run only cost a new directory.
-    boolean hasRunsOf(List<BlockSource> sources) {
-        int runIndex = 0;
-        for (BlockSource source : sources) {
-            if (source instanceof Run && (runIndex == runs.size() || source != runs.get(runIndex++))) {
-                return false;
-            }
-        }
-        return runIndex == runs.size();
     }
 
     private BitSet findNewestRuns(StorageContext context, long startAddress, long endAddress) {
-        BitSet runIndexes = new BitSet(runs.size());
+        BitSet sourceIndexes = new BitSet(sources.size());
         for (long address = startAddress; address < endAddress; ) {
             long pageAddress = address - address % PAGE_BLOCK_COUNT;
             var key = new IndexCache.Key(cacheName, pageAddress, PAGE_BLOCK_COUNT * Integer.BYTES);
@@ -71,11 +61,11 @@ public final class RunDirectory {
             for (; address < Math.min(endAddress, pageAddress + PAGE_BLOCK_COUNT); address++) {
                 int runIndex = page[(int) (address - pageAddress)];
                 if (runIndex != NO_RUN) {
-                    runIndexes.set(runIndex);
+                    sourceIndexes.set(runSourceIndexes[runIndex]);
                 }
             }
         }
-        return runIndexes;
+        return sourceIndexes;
     }
 
     private int[] computePage(StorageContext context, long pageAddress) {
