@@ -48,6 +48,7 @@ public final class InMemoryVolume implements Volume {
     private long readByteCount;
     private long flippedByteReadCount;
     private long cacheLookupCount;
+    private boolean isCold;
 
     /** Models a power loss: each unsynced sector and directory change independently survives or is lost. */
     public void crash(RandomGenerator random) {
@@ -207,9 +208,14 @@ public final class InMemoryVolume implements Volume {
     }
 
     /** Misses regularly, so that both the inline and the background path run. */
+    /** On a cold volume {@link #readIfCached} always misses, and otherwise every fifth time. */
+    public void setCold(boolean cold) {
+        isCold = cold;
+    }
+
     @Override
     public boolean readIfCached(String name, long position, ByteBuffer target) {
-        boolean isCached = ++cacheLookupCount % 5 != 0 && files.containsKey(name);
+        boolean isCached = !isCold && ++cacheLookupCount % 5 != 0 && files.containsKey(name);
         if (isCached) {
             read(name, position, target);
         }

@@ -86,8 +86,12 @@ public final class ShardInstruments {
         WaitReason.CHUNK_REASONS.forEach(reason -> registerWaitCounter(registry, "chunk", reason, chunkWaitTimes));
         Gauge.builder(
                         "custody.storage.backlog.ratio",
-                        () -> backlogSamples.stream().mapToDouble(AtomicReference::get).max().orElse(0))
-                .description("The highest backlog of a shard's background work; above 0 it slows writers, and at 1 they wait")
+                        () -> backlogSamples.stream()
+                                .mapToDouble(AtomicReference::get)
+                                .max()
+                                .orElse(0))
+                .description(
+                        "The highest backlog of a shard's background work; above 0 it slows writers, and at 1 they wait")
                 .register(registry);
         Gauge.builder(
                         "custody.event.loop.delay.seconds",

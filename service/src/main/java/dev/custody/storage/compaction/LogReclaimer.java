@@ -255,9 +255,8 @@ public final class LogReclaimer {
 
     /** Returns by how much the log exceeds its target, counting the finished part of the round as reclaimed. */
     private long countExcessBytes() {
-        long roundBytes = round == null
-                ? 0
-                : (long) (round.creditBytes() * getRemainingFraction(round)) - countCheapBytes(round);
+        long roundBytes =
+                round == null ? 0 : (long) (round.creditBytes() * getRemainingFraction(round)) - countCheapBytes(round);
         return writeAheadLog.getEndOffset()
                 - reclaimedOffset
                 + roundBytes

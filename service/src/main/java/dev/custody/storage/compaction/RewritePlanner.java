@@ -338,7 +338,11 @@ public final class RewritePlanner {
 
     private RewriteTask claimFold(List<Run> runs) {
         // Scattered masks would cut the fold of a dense run into scattered writes, and fragment the base.
-        boolean isScattered = 2 * Run.sumBytes(runs.stream().filter(run -> isDense(List.of(run))).toList()) < Run.sumBytes(runs);
+        boolean isScattered = 2
+                        * Run.sumBytes(runs.stream()
+                                .filter(run -> isDense(List.of(run)))
+                                .toList())
+                < Run.sumBytes(runs);
         List<Run> masks = listMasks(runs).stream()
                 .filter(mask -> isScattered || isDense(List.of(mask)))
                 .toList();

@@ -215,7 +215,9 @@ final class Checkpointer {
         capture.retiredHolds().forEach(FileRegistry.Hold::releaseAll);
         // Each group now holds the old segments that it still refers to.
         writeAheadLog.recordCheckpoint(capture.firstSegmentNumber(), capture.logEndOffset());
-        maintenance.getReclaimer().addGeneration(capture.firstSegmentNumber(), capture.logEndOffset(), capture.logCostOffset());
+        maintenance
+                .getReclaimer()
+                .addGeneration(capture.firstSegmentNumber(), capture.logEndOffset(), capture.logCostOffset());
         maintenance.getReclaimer().startRoundIfDue();
         inProgress = false;
         startIfLogIsLong();

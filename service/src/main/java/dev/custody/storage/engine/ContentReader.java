@@ -27,7 +27,7 @@ final class ContentReader {
     private static final int MAX_INLINE_BLOCK_COUNT = 32;
 
     /** Each read of a batch waits for the submission and the end of the others. */
-    private static final int MAX_BATCH_READ_COUNT = Integer.getInteger("fold.batch", 4);
+    private static final int MAX_BATCH_READ_COUNT = 4;
 
     /** The weight of the latest read in {@link #missFraction}. */
     private static final double MISS_WEIGHT = 1.0 / 16;
@@ -99,7 +99,8 @@ final class ContentReader {
             selected.replaceAll(captureSource);
             // With one extent allowed per block, a single step covers the whole range.
             int maxCount = Math.max(1, blockCount);
-            MergeScan.Step step = new MergeScan(context, selected, startAddress, endAddress).advance(maxCount, maxCount);
+            MergeScan.Step step =
+                    new MergeScan(context, selected, startAddress, endAddress).advance(maxCount, maxCount);
             return new BlockReader(context).readContent(step, layerId);
         }
     }

@@ -249,7 +249,8 @@ public final class WriteAheadLog {
         segmentLength = Math.addExact(segmentLength, record.countBytes());
         endOffset += record.computeWeight();
         BlockBatch blocks = record.blocks();
-        costOffset += Backlog.estimateFoldCostBytes(record.computeWeight(), blocks == null ? 0 : blocks.getExtentCount());
+        costOffset +=
+                Backlog.estimateFoldCostBytes(record.computeWeight(), blocks == null ? 0 : blocks.getExtentCount());
         scheduleFlush();
     }
 

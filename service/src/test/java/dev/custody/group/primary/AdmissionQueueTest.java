@@ -27,7 +27,8 @@ class AdmissionQueueTest {
     private final Scheduler scheduler = new Scheduler(1);
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private double backlog;
-    private final WriteAdmission admission = new WriteAdmission(loop, () -> new Backlog(backlog, true), new WaitTimes());
+    private final WriteAdmission admission =
+            new WriteAdmission(loop, () -> new Backlog(backlog, true), new WaitTimes());
     private final LogLimits heavyLimits = new LogLimits(admission, HEAVY_ID);
     private final LogLimits lightLimits = new LogLimits(admission, LIGHT_ID);
     private final AdmissionQueue heavyQueue = heavyLimits.createQueue(admission.createWriteMeter());

@@ -162,7 +162,8 @@ class LogReclaimTest {
         int maxSegmentCount = 0;
         for (int index = 0; index < 800; index++) {
             fixture.write(ROOT + 1, TestBlocks.createData(index * 16L, 16, 1));
-            maxSegmentCount = Math.max(maxSegmentCount, fixture.listFiles(FileKind.SEGMENT).size());
+            maxSegmentCount = Math.max(
+                    maxSegmentCount, fixture.listFiles(FileKind.SEGMENT).size());
         }
 
         assertThat(maxSegmentCount).isBetween(4 * 9, 4 * 15);
@@ -283,10 +284,14 @@ class LogReclaimTest {
             if (index % 80 == 0) {
                 fixture.createLayer(headLayerId + 1, headLayerId);
                 long acknowledgedId = Math.max(ROOT, headLayerId - 1);
-                fixture.retainLayers(LongStream.rangeClosed(acknowledgedId, ++headLayerId).boxed().toArray(Long[]::new));
+                fixture.retainLayers(LongStream.rangeClosed(acknowledgedId, ++headLayerId)
+                        .boxed()
+                        .toArray(Long[]::new));
                 fixture.setFoldTarget(acknowledgedId);
             }
-            fixture.write(headLayerId, isScattered ? createScatteredBlocks(index) : TestBlocks.createData(index * 16L, 16, 1));
+            fixture.write(
+                    headLayerId,
+                    isScattered ? createScatteredBlocks(index) : TestBlocks.createData(index * 16L, 16, 1));
             waitForReclaim();
         }
         return headLayerId;

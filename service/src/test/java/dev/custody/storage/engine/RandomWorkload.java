@@ -65,6 +65,32 @@ public final class RandomWorkload {
         return new LogEntry(1 + serialNumber / 16, precedingEntries.size() + 1, command.encode(), blocks, isBulk);
     }
 
+    /** Like a mirrored group: scattered writes to the head, snapshots, and acknowledgements that drop the oldest layers. */
+    LogEntry createMirroredEntry(List<LogEntry> precedingEntries) {
+        List<LogEntry> layerEntries = precedingEntries.stream()
+                .filter(entry -> entry.blocks() == null)
+                .toList();
+        List<Long> layerIds = new ReferenceLayers(layerEntries)
+                .listLayerIds().stream().sorted().toList();
+        long serialNumber = ++lastSerialNumber + Layers.INITIAL_LAYER_ID;
+        int choice = random.nextInt(16);
+        LayerCommand command = LayerCommand.createWrite(layerIds.getLast());
+        if (choice == 0) {
+            command = LayerCommand.createChild(serialNumber, layerIds.getLast());
+        } else if (choice == 1 && layerIds.size() > 2) {
+            command = LayerCommand.createRetention(layerIds.subList(1, layerIds.size()));
+        }
+        List<Extent> extents = random.longs(0, 200)
+                .distinct()
+                .limit(8)
+                .sorted()
+                .mapToObj(index -> new Extent(3 * index, 3 * index + 1, random.nextInt(8) == 0))
+                .toList();
+        BlockBatch blocks =
+                command.kind() == LayerCommand.Kind.WRITE ? TestBlocks.createBatch(extents, serialNumber) : null;
+        return new LogEntry(1, precedingEntries.size() + 1, command.encode(), blocks);
+    }
+
     public void checkLayers(Layers layers, List<LogEntry> appliedEntries) {
         ReferenceLayers reference = new ReferenceLayers(appliedEntries);
         for (long layerId : reference.listLayerIds()) {

@@ -72,6 +72,10 @@ class StoreModelTest {
         return LongStream.range(firstSeed, firstSeed + Long.getLong("custody.seedCount", 60));
     }
 
+    static LongStream listFewSeeds() {
+        return listSeeds().filter(seed -> seed % 10 == 0);
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesReferenceAcrossCrashes(long seed) {
@@ -97,6 +101,35 @@ class StoreModelTest {
                 List<LayerLink> links =
                         ((DiskGroupStore) openGroup(groupId)).getTree().listLinks();
                 foldTargetId = (random.nextBoolean() ? links.getLast() : workload.chooseFrom(links)).layerId();
+            }
+        });
+    }
+
+    /** The log of scattered writes outgrows its target while the fold target lags, and reads miss the cache and run in batches. */
+    @ParameterizedTest
+    @MethodSource("listFewSeeds")
+    void matchesReferenceWhileFoldingScatteredBlocksFromExtendedLog(long seed) {
+        UUID groupId = GROUP_IDS.getFirst();
+        volume.setCold(true);
+        runOperations(seed, () -> {
+            int choice = random.nextInt(40);
+            if (choice == 0) {
+                restartStore();
+            } else if (choice == 1) {
+                volume.failAfter(random.nextInt(200));
+            } else if (choice == 2) {
+                checkGroup(groupId);
+            } else {
+                appendEntry(
+                        groupId,
+                        workload.createMirroredEntry(getExpectedLog(groupId).entries()));
+                commitEntries(openGroup(groupId));
+                foldTargetId = ((DiskGroupStore) openGroup(groupId))
+                        .getTree()
+                        .listLinks()
+                        .getFirst()
+                        .layerId();
+                scheduler.runFor(Duration.ofMillis(random.nextInt(100)));
             }
         });
     }
