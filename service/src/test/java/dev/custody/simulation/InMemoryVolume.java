@@ -207,12 +207,12 @@ public final class InMemoryVolume implements Volume {
         }
     }
 
-    /** Misses regularly, so that both the inline and the background path run. */
     /** On a cold volume {@link #readIfCached} always misses, and otherwise every fifth time. */
     public void setCold(boolean cold) {
         isCold = cold;
     }
 
+    /** Misses regularly, so that both the inline and the background path run. */
     @Override
     public boolean readIfCached(String name, long position, ByteBuffer target) {
         boolean isCached = !isCold && ++cacheLookupCount % 5 != 0 && files.containsKey(name);
