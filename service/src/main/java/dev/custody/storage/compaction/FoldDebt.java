@@ -99,7 +99,7 @@ final class FoldDebt {
         return computeMaxDebtBytes() / 2;
     }
 
-    private double computeLimitBytes() {
+    double computeLimitBytes() {
         return LIMIT_FRACTION * (double) baseBytes + (double) checkpointBytes;
     }
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * writers see a steady load on the disk.
  *
  * <p>The log's target has an <em>extension</em>, which uses ample space to save work. It grows while a round waits for
- * blocks to become foldable, and by the writes that cost less than those being reclaimed. Each later round reduces it.
+ * blocks to become foldable, and by the writes that cost less than those being reclaimed. Each later round reduces it,
+ * to a minimum that scattered blocks always get.
  */
 public final class LogReclaimer {
     /** The log that is kept while space is ample, in eighths of a checkpoint: four, and time for the last of them to complete. */
@@ -43,7 +44,18 @@ public final class LogReclaimer {
     /** Waiting saves little if the previous round wrote less than this fraction of its log, because the rest was overwritten. */
     private static final int MIN_OUTPUT_DIVISOR = 4;
 
+    /** The log is scattered if its cost is this many times its size. */
+    private static final int SCATTERED_COST_RATIO = 7;
+
+    /** A round takes up to this many halves of a checkpoint. Over scattered blocks it is longer, which makes its folds denser. */
+    private static final int ROUND_HALVES = 3;
+
+    private static final int SCATTERED_ROUND_HALVES = 7;
+
     interface RoundPlanner {
+        /** Returns the extension for scattered blocks, of which fewer need a fold after a longer time in the log. */
+        long computeScatteredExtensionBytes();
+
         /** Calls {@link #addRewrite} for all that refers to the log before {@code endSegmentNumber}. */
         void planRound(long endSegmentNumber);
 
@@ -77,6 +89,7 @@ public final class LogReclaimer {
 
     private long reclaimedCostOffset;
     private long extensionBytes;
+    private long minExtensionBytes;
 
     /** What the rewrites of the latest round have written. */
     private long outputBytes;
@@ -161,7 +174,11 @@ public final class LogReclaimer {
         while (queue.isEmpty() && !generations.isEmpty()) {
             finishRound();
             long overTargetBytes = Math.max(0, countExcessBytes() + extensionBytes);
-            extensionBytes = isPostponed ? overTargetBytes : Math.min(extensionBytes, overTargetBytes);
+            minExtensionBytes = isNextRoundScattered()
+                    ? Math.min(roundPlanner.computeScatteredExtensionBytes(), computeMaxExtensionBytes())
+                    : 0;
+            extensionBytes = Math.max(
+                    minExtensionBytes, isPostponed ? overTargetBytes : Math.min(extensionBytes, overTargetBytes));
             boolean isOld = getNowMillis() - generations.element().millis() >= MAX_AGE_INTERVAL_COUNT * intervalMillis;
             boolean isLong = countExcessBytes() >= 0;
             hasFallenBehind =
@@ -182,9 +199,16 @@ public final class LogReclaimer {
         }
     }
 
+    private boolean isNextRoundScattered() {
+        Generation oldest = generations.element();
+        return oldest.costOffset() - reclaimedCostOffset
+                > SCATTERED_COST_RATIO * (oldest.endOffset() - reclaimedOffset);
+    }
+
     /** Returns the newest generation of the next round. */
     private Generation findLastGeneration() {
-        long maxEndOffset = reclaimedOffset + context.options().checkpointBytes() * 3 / 2;
+        int halfCount = minExtensionBytes > 0 ? SCATTERED_ROUND_HALVES : ROUND_HALVES;
+        long maxEndOffset = reclaimedOffset + context.options().checkpointBytes() * halfCount / 2;
         return generations.stream()
                 .takeWhile(generation -> generation.endOffset() <= maxEndOffset)
                 .reduce(generations.element(), (_, next) -> next);
@@ -197,7 +221,7 @@ public final class LogReclaimer {
         roundPlanner.planRound(last.endSegmentNumber());
         long logBytes = last.endOffset() - reclaimedOffset;
         int decayDivisor = extensionBytes > computeMaxExtensionBytes() ? 2 : EXTENSION_DECAY_DIVISOR;
-        long decayBytes = Math.min(extensionBytes, logBytes / decayDivisor);
+        long decayBytes = Math.min(extensionBytes - minExtensionBytes, logBytes / decayDivisor);
         extensionBytes -= decayBytes;
         round = new Round(
                 logBytes,
@@ -239,7 +263,8 @@ public final class LogReclaimer {
         }
         long elapsedMillis = getNowMillis() - round.start().millis();
         double dueMillis = (1 - getRemainingFraction(round)) * intervalMillis;
-        boolean isOverdue = extensionBytes > 0 || elapsedMillis > intervalMillis + MAX_AGE_INTERVAL_COUNT * dueMillis;
+        boolean isOverdue = extensionBytes > minExtensionBytes
+                || elapsedMillis > intervalMillis + MAX_AGE_INTERVAL_COUNT * dueMillis;
         if (excessBytes < 0 && isOverdue && !load.yieldsToBulkTransfer()) {
             return Pace.SHORT_STEP;
         }

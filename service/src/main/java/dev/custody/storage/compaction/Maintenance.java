@@ -221,6 +221,12 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
         return awaitedBytes >= context.options().checkpointBytes() / MIN_AWAITED_DIVISOR;
     }
 
+    /** It takes the space that packed runs would. */
+    @Override
+    public long computeScatteredExtensionBytes() {
+        return Math.min((long) foldDebt.computeLimitBytes(), computeMaxDirectFoldBytes());
+    }
+
     private long computeMaxDirectFoldBytes() {
         return DIRECT_FOLD_CHECKPOINT_COUNT * context.options().checkpointBytes();
     }

@@ -187,7 +187,7 @@ class LogReclaimTest {
             waitForReclaim();
         }
         for (int index = 0; index < 16; index++) {
-            fixture.write(ROOT, TestBlocks.createData(100_000L + index * 128, 128, 1));
+            fixture.write(ROOT, TestBlocks.createData(100_000L + index * 128L, 128, 1));
 
             assertThat(fixture.getStore().measureBacklog()).isLessThan(0.6);
         }

@@ -80,7 +80,7 @@ public final class RandomWorkload {
         } else if (choice == 1 && layerIds.size() > 2) {
             command = LayerCommand.createRetention(layerIds.subList(1, layerIds.size()));
         }
-        List<Extent> extents = random.longs(0, 200)
+        List<Extent> extents = random.longs(0, 100)
                 .distinct()
                 .limit(8)
                 .sorted()

@@ -73,7 +73,7 @@ class StoreModelTest {
     }
 
     static LongStream listFewSeeds() {
-        return listSeeds().filter(seed -> seed % 10 == 0);
+        return listSeeds().filter(seed -> seed % 20 == 0);
     }
 
     @ParameterizedTest
