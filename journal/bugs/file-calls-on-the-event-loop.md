@@ -32,4 +32,7 @@ drew the delay of its slow read at random, and the new background work made that
 
 `StoreFixture.repairBlocks` and `EqualChecksumsTest` now wait for the repair's callback, with the same assertions.
 
-**Left on the loop.** `SourceDamage` looks up one address after every running replica has lost its block. A transfer whose indexes are not cached is ordered by the upper bound of its size.
+**Found later.** `SourceDamage` now looks up a lost block in the background, and the transfer repeats its read until the answer is there. An entry that a
+checkpoint archived during its background read was located on the loop; that read is now repeated.
+
+**Left on the loop.** The repeated search of a clone's gaps. A transfer whose indexes are not cached is ordered by the upper bound of its size.

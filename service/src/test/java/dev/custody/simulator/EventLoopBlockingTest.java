@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
+import dev.custody.model.Protection;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.HashSet;
@@ -91,6 +92,28 @@ final class EventLoopBlockingTest {
         pair.scheduler.runFor(Duration.ofSeconds(1));
 
         assertThat(pair.north.awaitReply(GROUP_NAME, read).data()).isEqualTo(block);
+        assertThat(blockingCalls).isEmpty();
+    }
+
+    /** The later write to the same address is in a run whose index nothing has read. */
+    @Test
+    void looksUpLostBlockWithoutBlocking() {
+        byte[] block = new byte[BLOCK_BYTES];
+        pair.scheduler.getRandom().nextBytes(block);
+        pair.cutLink();
+        pair.awaitWrite(pair.startWrite(pair.north, 0, block));
+        pair.scheduler.runFor(FOLD_DURATION);
+        StoredBlocks.flipBlock(pair.north.region().listNodes(), block);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.SOURCE_DAMAGED);
+        pair.cutLink();
+        pair.awaitWrite(pair.startWrite(pair.north, 0, block));
+        pair.scheduler.runFor(FOLD_DURATION);
+
+        pair.link.healPartitions();
+        pair.scheduler.runFor(FOLD_DURATION);
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.PROTECTED);
+
         assertThat(blockingCalls).isEmpty();
     }
 

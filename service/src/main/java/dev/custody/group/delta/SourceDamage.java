@@ -4,10 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.model.Blocks;
+import dev.custody.storage.CacheMissException;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
+import dev.custody.storage.Layers.Query;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +25,15 @@ final class SourceDamage {
     private static final Logger LOG = LoggerFactory.getLogger(SourceDamage.class);
 
     private final PrimaryContext context;
+
+    /** Whether the address of a lookup that missed the cache has changed; null while it runs. Its layers are frozen. */
+    private final Map<Query, @Nullable Boolean> lookupResults = new HashMap<>();
+
+    private long lookupLayerId = Layers.EMPTY;
+
+    /** Whether a block since the last report may have been refused only because its lookup had not ended. */
+    private boolean hasMissedLookup;
+
     private long abandonedLayerId = Layers.EMPTY;
 
     SourceDamage(PrimaryContext context) {
@@ -30,16 +45,13 @@ final class SourceDamage {
         return layerId <= abandonedLayerId;
     }
 
-    /** Reports damage in the delta to {@code targetLayerId}, and returns whether a repair is expected. */
+    /** Reports damage in the delta to {@code targetLayerId}, and returns whether a repair or a lookup is expected to end it. */
     boolean reportDamage(long targetLayerId, CorruptDataException exception) {
-        boolean isRepairExpected = context.getLog().reportDamage(exception);
+        boolean isRepairExpected = context.getLog().reportDamage(exception) || hasMissedLookup;
+        hasMissedLookup = false;
         DamagedBlocks blocks = exception.getDamagedBlocks();
         if (!isRepairExpected && blocks != null) {
-            if (isOverwritten(targetLayerId, blocks.startAddress())) {
-                abandonedLayerId = targetLayerId;
-            } else {
-                logBlockedMirror(blocks.startAddress());
-            }
+            abandonIfOverwritten(targetLayerId, blocks.startAddress());
         }
         return isRepairExpected;
     }
@@ -51,35 +63,75 @@ final class SourceDamage {
                 && context.getCommitted().listRetainedLayerIds().contains(block.layerId())
                 && context.getCommitted().listBackups().stream()
                         .flatMap(backup -> Stream.of(backup.layerId(), backup.forkLayerId()))
-                        .anyMatch(layerId ->
-                                layerId != Layers.EMPTY && !isChanged(layerId, block.layerId(), block.startAddress()));
+                        .anyMatch(layerId -> layerId != Layers.EMPTY
+                                && isKnownUnchanged(layerId, block.layerId(), block.startAddress()));
     }
 
-    private boolean isChanged(long baseLayerId, long layerId, long address) {
-        return !context.getLayers()
-                .listChanges(baseLayerId, layerId, address, address + 1, 1)
-                .extents()
-                .isEmpty();
-    }
-
-    private boolean isOverwritten(long layerId, long address) {
-        long headLayerId = context.getCommitted().getChain().getHeadLayerId();
-        try {
-            return isChanged(layerId, headLayerId, address);
-        } catch (CorruptDataException exception) {
-            context.reportCorruption(exception);
-            return false;
+    /** After a cache miss it returns false, until a lookup in the background has the answer. The transfer repeats its read. */
+    private boolean isKnownUnchanged(long baseLayerId, long layerId, long address) {
+        if (layerId != lookupLayerId) {
+            lookupLayerId = layerId;
+            lookupResults.clear();
         }
+        Query query = createQuery(baseLayerId, layerId, address);
+        if (!lookupResults.containsKey(query)) {
+            try {
+                return context.getLayers()
+                        .withoutBlocking()
+                        .listChanges(baseLayerId, layerId, address, address + 1, 1)
+                        .extents()
+                        .isEmpty();
+            } catch (CacheMissException _) {
+                lookupResults.put(query, null);
+                context.getLayers()
+                        .listChangesInBackground(
+                                query,
+                                slice -> lookupResults.replace(
+                                        query, !slice.extents().isEmpty()),
+                                damage -> {
+                                    lookupResults.remove(query);
+                                    reportIndexDamage(damage);
+                                });
+            }
+        }
+        Boolean isChanged = lookupResults.get(query);
+        hasMissedLookup |= isChanged == null;
+        return isChanged != null && !isChanged;
+    }
+
+    private void abandonIfOverwritten(long layerId, long address) {
+        long headLayerId = context.getCommitted().getChain().getHeadLayerId();
+        context.getLayers()
+                .listChangesInBackground(
+                        createQuery(layerId, headLayerId, address),
+                        slice -> {
+                            if (!slice.extents().isEmpty()) {
+                                abandonedLayerId = Math.max(abandonedLayerId, layerId);
+                            } else if (!context.isStopped()) {
+                                logBlockedMirror(address);
+                            }
+                        },
+                        this::reportIndexDamage);
+    }
+
+    private void reportIndexDamage(CorruptDataException damage) {
+        if (!context.isStopped()) {
+            context.reportCorruption(damage);
+        }
+    }
+
+    private static Query createQuery(long baseLayerId, long layerId, long address) {
+        return new Query(baseLayerId, layerId, address, address + 1, 1, 1);
     }
 
     private void logBlockedMirror(long address) {
         int diskNumber = Blocks.toDiskNumber(address);
+        List<String> diskNames =
+                requireNonNull(context.getCommitted().getChain().getLayout()).diskNames();
         LOG.error(
                 "group={}: the mirror is blocked; no running replica can supply the 4 KiB block of disk={} at offset={}",
                 context.getGroupName(),
-                requireNonNull(context.getCommitted().getChain().getLayout())
-                        .diskNames()
-                        .get(diskNumber),
+                diskNumber < diskNames.size() ? diskNames.get(diskNumber) : diskNumber,
                 Blocks.toOffset(diskNumber, address));
     }
 }
