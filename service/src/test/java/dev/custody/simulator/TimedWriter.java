@@ -21,6 +21,7 @@ final class TimedWriter {
     private DiskSet disks;
     private boolean isWaiting;
     private boolean hasFailed;
+    private boolean isStopped;
 
     TimedWriter(Scheduler scheduler, Site site) {
         this.scheduler = scheduler;
@@ -50,7 +51,15 @@ final class TimedWriter {
         return Math.max(gapMillis, scheduler.getTimeMillis() - previousMillis);
     }
 
+    void stopWriting() {
+        isStopped = true;
+        disks.close();
+    }
+
     private void advance() {
+        if (isStopped) {
+            return;
+        }
         scheduler.schedule(INTERVAL, this::advance);
         if (disks == null || hasFailed || gateway.loop().isKilled()) {
             reconnect();

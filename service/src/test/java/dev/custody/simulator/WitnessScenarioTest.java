@@ -1,5 +1,7 @@
 package dev.custody.simulator;
 
+import java.util.List;
+import dev.custody.model.RegionPair;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -274,10 +276,14 @@ final class WitnessScenarioTest {
     @Test
     void removalThatThePeerHasNotLoggedAllowsNoTakeover() {
         startSites(SHORT_PERIOD, OnIsolation.HOLD);
-        // South logs the removal while it still counts north as reachable.
-        pair.cutLink();
+        pair.link.setDropFilter(message -> switch (message) {
+            case MirrorMessage.CustodyQuery query -> query.report().record().witnessTerms().settingsVersion() == 2;
+            case MirrorMessage.CustodyAnswer answer -> answer.report().record().witnessTerms().settingsVersion() == 2;
+            default -> false;
+        });
         sites.changeWitness(pair.south, 2, null);
-        pair.south.awaitReply(GROUP_NAME, new GroupRequest.GetQuickStatus());
+        sites.runFor(6);
+        pair.cutLink();
         sites.runFor(60);
 
         checkUndisturbed();
@@ -292,6 +298,53 @@ final class WitnessScenarioTest {
 
         assertThat(sites.getSouthState()).isEqualTo(CustodyState.ACTIVE);
         sites.checkSingleWriter();
+    }
+
+    @Test
+    void failsOverAndBackUnderStandbyLeasesAlone() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        sites.witness.getLoop().kill();
+        sites.runFor(15);
+
+        pair.north.operator().submitJob(JobAction.FAILOVER, true, pair.north.awaitStatus(GROUP_NAME));
+        pair.north.awaitJobs();
+        sites.runFor(20);
+        assertThat(sites.southWriter.measureLongestGapMillis(sites.southWriter.getFirstAcknowledgedMillis()))
+                .isLessThan(MAX_UNHELD_GAP_MILLIS);
+
+        pair.south.operator().submitJob(JobAction.FAILOVER, true, pair.south.awaitStatus(GROUP_NAME));
+        pair.south.awaitJobs();
+        sites.runFor(3);
+        checkNorthWrites();
+    }
+
+    @Test
+    void recreatedGroupHoldsAsItsOwnSpecSays() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        var creation = new GroupRequest.ApplySpec(pair.north.awaitDetail(GROUP_NAME).spec(), false);
+        sites.northWriter.stopWriting();
+        sites.runFor(1);
+        pair.runJob(pair.north, JobAction.DELETE_GROUP);
+        pair.north.awaitReply(GROUP_NAME, creation);
+        pair.awaitMirrored();
+        sites.runFor(2);
+        sites.isolateNorth();
+        sites.runFor(15);
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).deleted()).isFalse();
+        assertThat(getNorthRestriction()).isEqualTo(WriteRestriction.ISOLATED);
+    }
+
+    @Test
+    void emptyReplacementOfTheStandbyHoldsNoWrite() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        pair.south.region().listNodes().forEach(SimulatedNode::crash);
+        sites.runFor(15);
+        Site.create(pair.scheduler, new RegionPair("south", "north", false), pair.link, List.of(), _ -> {});
+        pair.awaitStatus(pair.north, status -> status.peer().reachable());
+        sites.runFor(30);
+
+        assertThat(sites.northWriter.measureLongestGapMillis(startMillis)).isLessThan(MAX_UNHELD_GAP_MILLIS);
     }
 
     private void startSites(Duration period, OnIsolation onIsolation) {

@@ -58,6 +58,8 @@ public final class WitnessAudits {
             schedule.cutLinkDuring(() -> isolateRegion(region));
             isolatedRegion = LocalCluster.getPeerRegion(region);
         }
+        // The isolated region's clients wait for their writes until it stands down.
+        drill.reprotectGroups();
     }
 
     private static void awaitProtection(TakeoverDrill drill) throws IOException {
