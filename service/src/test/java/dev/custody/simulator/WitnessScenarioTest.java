@@ -1,7 +1,5 @@
 package dev.custody.simulator;
 
-import java.util.List;
-import dev.custody.model.RegionPair;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +9,11 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec.OnIsolation;
 import dev.custody.model.JobAction;
 import dev.custody.model.Protection;
+import dev.custody.model.RegionPair;
 import dev.custody.model.WriteRestriction;
 import dev.custody.witness.RegionWitness;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -277,8 +277,10 @@ final class WitnessScenarioTest {
     void removalThatThePeerHasNotLoggedAllowsNoTakeover() {
         startSites(SHORT_PERIOD, OnIsolation.HOLD);
         pair.link.setDropFilter(message -> switch (message) {
-            case MirrorMessage.CustodyQuery query -> query.report().record().witnessTerms().settingsVersion() == 2;
-            case MirrorMessage.CustodyAnswer answer -> answer.report().record().witnessTerms().settingsVersion() == 2;
+            case MirrorMessage.CustodyQuery query ->
+                query.report().record().witnessTerms().settingsVersion() == 2;
+            case MirrorMessage.CustodyAnswer answer ->
+                answer.report().record().witnessTerms().settingsVersion() == 2;
             default -> false;
         });
         sites.changeWitness(pair.south, 2, null);
@@ -321,7 +323,8 @@ final class WitnessScenarioTest {
     @Test
     void recreatedGroupHoldsAsItsOwnSpecSays() {
         startSites(PERIOD, OnIsolation.HOLD);
-        var creation = new GroupRequest.ApplySpec(pair.north.awaitDetail(GROUP_NAME).spec(), false);
+        var creation =
+                new GroupRequest.ApplySpec(pair.north.awaitDetail(GROUP_NAME).spec(), false);
         sites.northWriter.stopWriting();
         sites.runFor(1);
         pair.runJob(pair.north, JobAction.DELETE_GROUP);
