@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One region's part in a request that stops or starts a group's servers. Times are this region's wall clock, and null for a
  * step that has not happened here.
  *
- * @param epoch the epoch at which the request made the group active; 0 for a failover's source and a drill's origin
+ * @param epoch the epoch since which the group is active; 0 for a failover's source and a drill's origin
  * @param jobDependencies the groups in {@code start_after} that the same job moves
  * @param snapshotAgeMillis an upper bound on the time whose writes the recovered disks lack
  * @param stopMillis when the servers were ordered to stop

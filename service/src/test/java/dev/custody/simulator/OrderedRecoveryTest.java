@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import dev.custody.servers.FakeCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -318,6 +319,55 @@ class OrderedRecoveryTest {
         assertThat(pair.south.region().listAuditEvents(OTHER))
                 .extracting(AuditEvent::detail)
                 .containsSubsequence("hook dns failed: exit code 7", "hook dns succeeded");
+    }
+
+    @Test
+    void runsTheHooksOfASplitsSurvivorAgainWithoutRestartingIt() {
+        createTiers(1);
+        pair.cutLink();
+        runJob(pair.south, JobAction.TAKEOVER, true, List.of(OTHER));
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        long epoch = runJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER)).get(OTHER).epoch();
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(hostsByRegion.get("north").values().stream().flatMap(host -> host.commands.hookRuns.stream()).map(FakeCommands.HookRun::event))
+                .filteredOn(event -> event.groupName().equals(OTHER))
+                .extracting(event -> event.epoch())
+                .containsExactlyInAnyOrder(1L, epoch);
+        assertThat(starts).extracting(Step::region).containsOnly("south");
+    }
+
+    @Test
+    void serverThatIsManagedLaterIsNoPartOfAnEarlierTakeover() {
+        createTiers(1);
+        String name = PairFixture.GROUP_NAME;
+        String requestId = submitJob(pair.south, JobAction.TAKEOVER, true, List.of(name));
+        awaitJob(pair.south, requestId);
+        GroupSpec spec = pair.south.awaitDetail(name).spec();
+        var server = new ServerSpec("main", 1, SimulatedHost.DRIVER_NAME, Map.of(), Map.of(), List.of());
+
+        pair.south.awaitReply(name, new GroupRequest.ApplySpec(spec.withServers(name, List.of(spec.servers().getFirst(), server)), false));
+
+        pair.scheduler.runUntil("its hook has run", () -> listHookRuns().contains(name), Duration.ofMinutes(1));
+        assertThat(pair.south.awaitReply(name, new GroupRequest.FindTimeline(requestId)).timeline().startup().readyMillis()).isNull();
+    }
+
+    @Test
+    void stopsADependencyFiveMinutesAfterADependantThatDoesNotAnswer() {
+        createTiers(1);
+        var status = pair.north.awaitStatus(OTHER);
+        List<JobDefinition.Group> groups = List.of(new JobDefinition.Group(OTHER, status.epoch(), status.requestRecordCount()), new JobDefinition.Group("unplaced", 1L, 0).withJobDependencies(List.of(OTHER)));
+        var parameters = new JobParameters(JobAction.RELEASE, false, "");
+        JobStore store = pair.north.region().getJobStore();
+        new JobSubmitter(store).submitJob("release", parameters, null, () -> new JobDefinition("release", parameters, "ann", 0, groups));
+
+        pair.scheduler.runFor(Duration.ofSeconds(290));
+        assertThat(stops).isEmpty();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(store.findJob("release").groups().getFirst().result().message()).endsWith("dependants that were not done: unplaced");
     }
 
     /** A simulated node has one shard, whose supervisor adopts only the servers of its own groups and drills. */

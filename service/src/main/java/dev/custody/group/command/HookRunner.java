@@ -38,8 +38,7 @@ final class HookRunner {
     /** {@code timeline} is the proposed one. A hook runs only once the readiness has committed. */
     void advance(RecoveryTimeline timeline) {
         RecoveryTimeline committed = context.getCommitted().findActiveTimeline();
-        if (committed == null
-                || committed.startup().readyMillis() == null
+        if (committed == null || !committed.requestId().equals(timeline.requestId()) || committed.startup().readyMillis() == null
                 || !context.getLog().holdsLease()) {
             return;
         }
@@ -60,13 +59,14 @@ final class HookRunner {
     }
 
     private void startHook(String hookName, RecoveryTimeline timeline) {
-        var run = hooks.runHook(
+        long epoch = getEpoch();
+var run = hooks.runHook(
                 hookName,
-                new Hooks.Event(context.getGroupName(), timeline.epoch(), timeline.requestId(), servers.mapHosts()));
+                new Hooks.Event(context.getGroupName(), epoch, timeline.requestId(), servers.mapHosts()));
         runs.put(hookName, run);
         run.thenAccept(failure -> context.getLoop().execute(() -> {
             RecoveryTimeline current = context.getProposed().findActiveTimeline();
-            if (runs.remove(hookName, run) && current != null && current.epoch() == timeline.epoch()) {
+            if (runs.remove(hookName, run) && current != null && getEpoch() == epoch) {
                 failure.ifPresentOrElse(
                         cause -> recordFailure(current, hookName, cause),
                         () -> logResult(
@@ -90,7 +90,9 @@ final class HookRunner {
         }
     }
 
-    private void logResult(RecoveryTimeline timeline, String detail, String outcome) {
+    private long getEpoch() { return context.getProposed().getCustody().current().epoch(); }
+
+private void logResult(RecoveryTimeline timeline, String detail, String outcome) {
         context.propose(new GroupCommand.RecordTimeline(
                 timeline,
                 new AuditedChange(

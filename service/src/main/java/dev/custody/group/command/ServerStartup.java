@@ -42,7 +42,7 @@ public final class ServerStartup {
     private @Nullable DependencyWait wait;
     private boolean isBlockLogged;
 
-    /** The activation to which {@link #wait} and the running hooks belong. */
+    /** The epoch to which {@link #wait} and the running hooks belong. */
     private long epoch;
 
     public ServerStartup(
@@ -64,9 +64,9 @@ public final class ServerStartup {
     public void advance() {
         RegionCustody custody = context.getProposed().getCustody();
         boolean isStartable = isStartable();
-        if (!isStartable || epoch != custody.activeSinceEpoch()) {
-            stop();
-            epoch = custody.activeSinceEpoch();
+        if (!isStartable || epoch != custody.current().epoch()) {
+stop();
+epoch = custody.current().epoch();
         }
         if (!isStartable) {
             return;

@@ -82,9 +82,12 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
                         entry, context.generateId(), backupId, mirror.isPeerReachable(), createTimeline(run, epoch)));
     }
 
-    private @Nullable RecoveryTimeline createTimeline(AttemptRun run, long epoch) {
+    /** An active region's servers go on running. Its hooks run again, because the peer's may have run since. */
+    private RecoveryTimeline createTimeline(AttemptRun run, long epoch) {
         if (getCustody().current().isActive()) {
-            return null;
+            long timeMillis = context.getLoop().getWallClockMillis();
+            var timeline = RecoveryTimeline.createForActivation(run.attempt().requestId(), getCustody().activeSinceEpoch(), run.attempt().jobDependencies(), 0L, timeMillis);
+            return hasStartedServers() ? timeline.withStartup(timeline.startup().withStart(timeMillis)) : timeline;
         }
         return RecoveryTimeline.createForActivation(
                 run.attempt().requestId(),
@@ -92,6 +95,11 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
                 run.attempt().jobDependencies(),
                 getCustody().current().isStandby() ? mirror.findSnapshotAgeMillis() : Long.valueOf(0),
                 context.getLoop().getWallClockMillis());
+    }
+
+    private boolean hasStartedServers() {
+        RecoveryTimeline timeline = context.getProposed().findActiveTimeline();
+        return timeline != null && timeline.startup().startMillis() != null;
     }
 
     private RecoverySource getSource() {

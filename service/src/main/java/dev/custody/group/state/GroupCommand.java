@@ -415,7 +415,7 @@ public sealed interface GroupCommand {
     /**
      * {@code recoveryBackupId} is null if the region has a snapshot, and in entries of releases before 0.3.0.
      * {@code keepsStrictPolicy} is false if the peer did not answer. A takeover that sets the flag suspends that policy anyway.
-     * {@code timeline} is null if the region was active, and in entries of releases before 0.4.0.
+     * {@code timeline} is null in entries of releases before 0.4.0.
      */
     @Stored("TakeOver")
     record TakeOver(

@@ -1,5 +1,6 @@
 package dev.custody.group.state;
 
+import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.Stored;
@@ -33,12 +34,24 @@ public final class RecoveryTimelines {
         return latest != null && latest.epoch() == epoch ? latest : null;
     }
 
+    /** A server that is first managed after a takeover is no part of that request's recovery. */
+    void recordSpecChange(long epoch, GroupSpec previousSpec, GroupCommand.ChangeSpec change) {
+        if (findActivation(epoch) != null && !hasManagedServers(previousSpec) && (hasManagedServers(change.spec()) || !previousSpec.startAfter().equals(change.spec().startAfter()))) {
+            putTimeline(RecoveryTimeline.createForActivation("", epoch, List.of(), null, change.timeMillis()));
+        }
+    }
+
+    private static boolean hasManagedServers(GroupSpec spec) {
+        return spec.servers().stream().anyMatch(server -> server.driver() != null);
+    }
+
     /** Only a region that is not active gets a timeline without an epoch, so an active one's is always the latest. */
     void putTimeline(@Nullable RecoveryTimeline timeline) {
         if (timeline == null) {
             return;
         }
-        if (timeline.epoch() != 0 && findActivation(timeline.epoch()) != null) {
+        RecoveryTimeline previous = findActivation(timeline.epoch());
+if (timeline.epoch() != 0 && previous != null && previous.requestId().equals(timeline.requestId())) {
             timelines.removeLast();
         }
         timelines.add(timeline);
