@@ -48,6 +48,6 @@ class ProcessCommandsTest {
     }
 
     private CompletableFuture<Optional<String>> runHook(CommandDefinition hook) {
-        return new ProcessCommands(directory, "south", Map::of, () -> Map.of("dns", hook)).runHook("dns", EVENT);
+        return new ProcessCommands(directory, "south", Map::of, () -> Map.of("dns", hook), Map::of).runHook("dns", EVENT);
     }
 }
