@@ -1,6 +1,5 @@
 package dev.custody.simulator;
 
-import dev.custody.servers.FakeCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -24,6 +23,7 @@ import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Shards;
+import dev.custody.servers.FakeCommands;
 import dev.custody.servers.ServerInstance;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -329,10 +329,14 @@ class OrderedRecoveryTest {
         pair.link.healPartitions();
         pair.scheduler.runFor(Duration.ofSeconds(10));
 
-        long epoch = runJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER)).get(OTHER).epoch();
+        long epoch = runJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER))
+                .get(OTHER)
+                .epoch();
         pair.scheduler.runFor(Duration.ofSeconds(5));
 
-        assertThat(hostsByRegion.get("north").values().stream().flatMap(host -> host.commands.hookRuns.stream()).map(FakeCommands.HookRun::event))
+        assertThat(hostsByRegion.get("north").values().stream()
+                        .flatMap(host -> host.commands.hookRuns.stream())
+                        .map(FakeCommands.HookRun::event))
                 .filteredOn(event -> event.groupName().equals(OTHER))
                 .extracting(event -> event.epoch())
                 .containsExactlyInAnyOrder(1L, epoch);
@@ -348,26 +352,39 @@ class OrderedRecoveryTest {
         GroupSpec spec = pair.south.awaitDetail(name).spec();
         var server = new ServerSpec("main", 1, SimulatedHost.DRIVER_NAME, Map.of(), Map.of(), List.of());
 
-        pair.south.awaitReply(name, new GroupRequest.ApplySpec(spec.withServers(name, List.of(spec.servers().getFirst(), server)), false));
+        pair.south.awaitReply(
+                name,
+                new GroupRequest.ApplySpec(
+                        spec.withServers(name, List.of(spec.servers().getFirst(), server)), false));
 
         pair.scheduler.runUntil("its hook has run", () -> listHookRuns().contains(name), Duration.ofMinutes(1));
-        assertThat(pair.south.awaitReply(name, new GroupRequest.FindTimeline(requestId)).timeline().startup().readyMillis()).isNull();
+        assertThat(pair.south
+                        .awaitReply(name, new GroupRequest.FindTimeline(requestId))
+                        .timeline()
+                        .startup()
+                        .readyMillis())
+                .isNull();
     }
 
     @Test
     void stopsADependencyFiveMinutesAfterADependantThatDoesNotAnswer() {
         createTiers(1);
         var status = pair.north.awaitStatus(OTHER);
-        List<JobDefinition.Group> groups = List.of(new JobDefinition.Group(OTHER, status.epoch(), status.requestRecordCount()), new JobDefinition.Group("unplaced", 1L, 0).withJobDependencies(List.of(OTHER)));
+        List<JobDefinition.Group> groups = List.of(
+                new JobDefinition.Group(OTHER, status.epoch(), status.requestRecordCount()),
+                new JobDefinition.Group("unplaced", 1L, 0).withJobDependencies(List.of(OTHER)));
         var parameters = new JobParameters(JobAction.RELEASE, false, "");
         JobStore store = pair.north.region().getJobStore();
-        new JobSubmitter(store).submitJob("release", parameters, null, () -> new JobDefinition("release", parameters, "ann", 0, groups));
+        new JobSubmitter(store)
+                .submitJob(
+                        "release", parameters, null, () -> new JobDefinition("release", parameters, "ann", 0, groups));
 
         pair.scheduler.runFor(Duration.ofSeconds(290));
         assertThat(stops).isEmpty();
         pair.scheduler.runFor(Duration.ofSeconds(30));
 
-        assertThat(store.findJob("release").groups().getFirst().result().message()).endsWith("dependants that were not done: unplaced");
+        assertThat(store.findJob("release").groups().getFirst().result().message())
+                .endsWith("dependants that were not done: unplaced");
     }
 
     /** A simulated node has one shard, whose supervisor adopts only the servers of its own groups and drills. */

@@ -38,7 +38,9 @@ final class HookRunner {
     /** {@code timeline} is the proposed one. A hook runs only once the readiness has committed. */
     void advance(RecoveryTimeline timeline) {
         RecoveryTimeline committed = context.getCommitted().findActiveTimeline();
-        if (committed == null || !committed.requestId().equals(timeline.requestId()) || committed.startup().readyMillis() == null
+        if (committed == null
+                || !committed.requestId().equals(timeline.requestId())
+                || committed.startup().readyMillis() == null
                 || !context.getLog().holdsLease()) {
             return;
         }
@@ -60,9 +62,8 @@ final class HookRunner {
 
     private void startHook(String hookName, RecoveryTimeline timeline) {
         long epoch = getEpoch();
-var run = hooks.runHook(
-                hookName,
-                new Hooks.Event(context.getGroupName(), epoch, timeline.requestId(), servers.mapHosts()));
+        var run = hooks.runHook(
+                hookName, new Hooks.Event(context.getGroupName(), epoch, timeline.requestId(), servers.mapHosts()));
         runs.put(hookName, run);
         run.thenAccept(failure -> context.getLoop().execute(() -> {
             RecoveryTimeline current = context.getProposed().findActiveTimeline();
@@ -90,9 +91,11 @@ var run = hooks.runHook(
         }
     }
 
-    private long getEpoch() { return context.getProposed().getCustody().current().epoch(); }
+    private long getEpoch() {
+        return context.getProposed().getCustody().current().epoch();
+    }
 
-private void logResult(RecoveryTimeline timeline, String detail, String outcome) {
+    private void logResult(RecoveryTimeline timeline, String detail, String outcome) {
         context.propose(new GroupCommand.RecordTimeline(
                 timeline,
                 new AuditedChange(

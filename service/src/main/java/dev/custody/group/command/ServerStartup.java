@@ -65,8 +65,8 @@ public final class ServerStartup {
         RegionCustody custody = context.getProposed().getCustody();
         boolean isStartable = isStartable();
         if (!isStartable || epoch != custody.current().epoch()) {
-stop();
-epoch = custody.current().epoch();
+            stop();
+            epoch = custody.current().epoch();
         }
         if (!isStartable) {
             return;

@@ -86,7 +86,12 @@ record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyComman
     private RecoveryTimeline createTimeline(AttemptRun run, long epoch) {
         if (getCustody().current().isActive()) {
             long timeMillis = context.getLoop().getWallClockMillis();
-            var timeline = RecoveryTimeline.createForActivation(run.attempt().requestId(), getCustody().activeSinceEpoch(), run.attempt().jobDependencies(), 0L, timeMillis);
+            var timeline = RecoveryTimeline.createForActivation(
+                    run.attempt().requestId(),
+                    getCustody().activeSinceEpoch(),
+                    run.attempt().jobDependencies(),
+                    0L,
+                    timeMillis);
             return hasStartedServers() ? timeline.withStartup(timeline.startup().withStart(timeMillis)) : timeline;
         }
         return RecoveryTimeline.createForActivation(

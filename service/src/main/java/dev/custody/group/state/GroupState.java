@@ -667,7 +667,10 @@ public final class GroupState {
                 paused = isPaused;
             }
             case GroupCommand.ChangeSpec change -> {
-timelines.recordSpecChange(custody.activeSinceEpoch(), requireNonNull(chain.getLayout()).spec(), change);
+                timelines.recordSpecChange(
+                        custody.activeSinceEpoch(),
+                        requireNonNull(chain.getLayout()).spec(),
+                        change);
                 removeDisks(change, editor);
                 clone.attachOrigins(change.origins());
                 chain.changeSpec(change.spec(), change.timeMillis());

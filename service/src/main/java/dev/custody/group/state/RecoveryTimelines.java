@@ -36,7 +36,10 @@ public final class RecoveryTimelines {
 
     /** A server that is first managed after a takeover is no part of that request's recovery. */
     void recordSpecChange(long epoch, GroupSpec previousSpec, GroupCommand.ChangeSpec change) {
-        if (findActivation(epoch) != null && !hasManagedServers(previousSpec) && (hasManagedServers(change.spec()) || !previousSpec.startAfter().equals(change.spec().startAfter()))) {
+        if (findActivation(epoch) != null
+                && !hasManagedServers(previousSpec)
+                && (hasManagedServers(change.spec())
+                        || !previousSpec.startAfter().equals(change.spec().startAfter()))) {
             putTimeline(RecoveryTimeline.createForActivation("", epoch, List.of(), null, change.timeMillis()));
         }
     }
@@ -51,7 +54,7 @@ public final class RecoveryTimelines {
             return;
         }
         RecoveryTimeline previous = findActivation(timeline.epoch());
-if (timeline.epoch() != 0 && previous != null && previous.requestId().equals(timeline.requestId())) {
+        if (timeline.epoch() != 0 && previous != null && previous.requestId().equals(timeline.requestId())) {
             timelines.removeLast();
         }
         timelines.add(timeline);

@@ -1,17 +1,19 @@
 package dev.custody.servers.process;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import dev.custody.group.primary.Hooks;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import org.junit.jupiter.api.io.TempDir;
+
 class ProcessCommandsTest {
     private static final Hooks.Event EVENT = new Hooks.Event("orders.drill", 4, "a b;$(c)", Map.of("db", "south-2"));
 
@@ -20,14 +22,23 @@ class ProcessCommandsTest {
 
     @Test
     void reportsTheExitCodeAndTheEndOfTheOutputOnOneLine() {
-        assertThat(runHook("seq 100000; echo \"$CUSTODY_DRILL $CUSTODY_REQUEST_ID $CUSTODY_SERVER_0_HOST\" >&2; exit 7", Duration.ofMinutes(1)).join().orElseThrow())
-                .startsWith("exit code 7: ").endsWith("99999 100000 true a b;$(c) south-2").hasSizeLessThan(250);
+        assertThat(runHook(
+                                "seq 100000; echo \"$CUSTODY_DRILL $CUSTODY_REQUEST_ID $CUSTODY_SERVER_0_HOST\" >&2; exit 7",
+                                Duration.ofMinutes(1))
+                        .join()
+                        .orElseThrow())
+                .startsWith("exit code 7: ")
+                .endsWith("99999 100000 true a b;$(c) south-2")
+                .hasSizeLessThan(250);
     }
 
     @Test
     void reportsATimeoutAndAMissingProgram() {
         assertThat(runHook("sleep 1000", Duration.ofMillis(200)).join()).contains("killed after 200ms");
-        assertThat(runHook(new CommandDefinition(List.of("/absent/program"), Duration.ofMinutes(1))).join().orElseThrow()).contains("/absent/program");
+        assertThat(runHook(new CommandDefinition(List.of("/absent/program"), Duration.ofMinutes(1)))
+                        .join()
+                        .orElseThrow())
+                .contains("/absent/program");
     }
 
     @Test
@@ -48,6 +59,7 @@ class ProcessCommandsTest {
     }
 
     private CompletableFuture<Optional<String>> runHook(CommandDefinition hook) {
-        return new ProcessCommands(directory, "south", Map::of, () -> Map.of("dns", hook), Map::of).runHook("dns", EVENT);
+        return new ProcessCommands(directory, "south", Map::of, () -> Map.of("dns", hook), Map::of)
+                .runHook("dns", EVENT);
     }
 }
