@@ -1,0 +1,80 @@
+# Combined entries and pooled buffers for clients' writes
+
+## Problem
+
+A study of 0.3.0 compared it with a three-replica prototype that only parses NBD, replicates and logs. Custody needed 2.6 times the prototype's CPU for a random
+4 KiB write, and reached 0.72 of its sequential rate. A write's data was copied into four heap arrays, a third of the CPU was spent per entry, and the primary's
+loop was 94% busy under one sequential writer.
+
+## Changes
+
+### One entry for the writes of a loop turn
+
+| Option | Verdict |
+|---|---|
+| A new log command with a list of writes, as the study proposed | Not needed. `WriteBlocks` only sets the session's last sequence number, and a batch already has many extents. A resent part of an entry is an ordinary duplicate. |
+| An open entry that collects writes until the turn ends | Rejected: every other proposal, and every reply that waits for the last index, would have to close it first |
+| Combining at the gateway | Not built. It would also save a call for each write, but a request would have several ranges and several payloads that move to files separately. |
+| **The admitted write takes its successors from the queue** | Chosen. All of it happens in one call, and the stored format is unchanged. |
+
+Writes are combined only while no later one could have to wait: not under pacing or `limits`, and not in a clone with gaps. Different disks keep separate entries.
+
+### Pooled buffers
+
+Entries of 16 KiB and more travel as detached data, which the frame's checksum omits. Both followers' frames and the log read the primary's one buffer, and a
+follower verifies the block checksums once. For that, detached data became fragmentable, and one frame's data can belong to several entries. The followers' headers differ, so
+only the data is shared, and the few bytes around it are still encoded twice.
+
+A second step put aligned writes from 64 KiB on into such a buffer at the NBD socket. I first judged it not worth its ownership rules: in a profile of sequential writes, the array's allocation and
+its copy were 5.6% of the CPU. That profile had the gateway on the primary, which in a region of 64 nodes is the exception. A forwarded write was copied three times on the primary, and now once.
+
+Smaller writes keep their array at the gateway. Its allocation and copy are under 3% of the profile of random writes.
+
+| Copies of a forwarded 1 MiB write outside the kernel, without TLS | Before | After |
+|---|---|---|
+| Gateway | 2 | 1 |
+| Primary | 6 | 1 |
+| Each follower | 3 | 1 |
+
+The simulator's `BufferLedger` counts open buffers and overwrites recycled ones. It failed twice while this was written. Entries evicted from a small cache were never closed; that stays, because other
+readers may hold them, and the collector frees them. Writes that a primary refused were never closed either, so each round of retries after a restart took more buffers from the pool. A
+message's reference now ends with its handler, and the queue takes its own.
+
+### Large entries leave the shard's loop
+
+Entries from 384 KiB on use the region's second stripe, whose sockets and TLS run on the bulk loops. The study had shown that small writes lose 15% there. A group keeps its stripe while it has uncredited
+entries, by the rule that already kept its flow. The NBD socket's reads, its TLS and the block checksums stay on the shard's loop: they were 13% of all CPU before the second step.
+
+## Each change's gain
+
+Measured on 32 AMD EPYC vCPUs with the standby stopped, by fio on eight 16 MiB disks: 3 s after 10 s of warm-up, alternating. The warm-up was too short for the compiler, which inflates the CPU times.
+
+| Build | Random: thousands a second; CPU µs | Depth 1: mean ms; CPU µs | Sequential: MB/s; CPU ms per MiB |
+|---|---|---|---|
+| Before | 31, 46, 46; 201, 153, 153 | 1.31, 1.38, 1.29; 1,932, 2,120, 1,937 | 383, 310, 376; 8.8, 10.8, 9.1 |
+| Combined entries, pooled entries and the stripe | 33, 51, 55; 169, 135, 132 | 1.40, 1.30, 1.26; 2,180, 1,940, 1,878 | 535, 542, 524; 6.3, 5.7, 6.0 |
+| The same with transparent huge pages (beside the first run) | 37; 154 | 1.22; 1,740 | 524; 6.3 |
+| The same, and the JVM's default inlining (beside the other two) | 50, 71; 167, 127 | 1.27, 0.89; 2,011, 1,267 | 492, 614; 6.6, 5.1 |
+
+The three changes were not timed apart. The sequential row is never combined, so its 1.42 times the rate at 0.66 of the CPU belong to the buffers and the stripe. The random row never uses the stripe, and its entries are large
+enough for a buffer only when combined, so its 0.86 of the CPU is what combining makes possible. Depth 1 uses none of them.
+
+`node.options` is unchanged. The variants' results lie on both sides of the plain build's, and the inlining limits cut a storm's compiler time to a fifth ([storm latency](storm-latency.md)).
+
+## What is left
+
+Profiles on a loaded machine are flat now. Shares of the active region's CPU:
+
+| | Random | Depth 1 | Sequential, before the second step |
+|---|---|---|---|
+| Sends and receives | 14% | 19% | 28% |
+| `epoll`, and waking or parking threads | 6% | 17% | 5% |
+| `pwrite`, on tmpfs | 5% | 2% | 13% |
+| Encoding and decoding messages | Under 12% | 13% | Not counted |
+| The memtable's search, which misses the processor's cache | 6% | 1% | |
+| The log record's two checksums | 2% | 1% | 9% |
+| Compiler and collector | 13% | 4% | 4% |
+
+I expected TLS to matter in the fleet row. Its AES routines are under 1% of that profile, which looks like the one at depth 1: a shard sees a request about every millisecond, so nothing is batched, and each write pays
+for its own wake-ups. Halving that needs either a delay at each hop, which every server would wait for, or a loop that submits its own log writes. The study's prototype with one io_uring for sockets and log took
+243 µs at depth 1 instead of 457. That needs `O_DIRECT`, its recovery path and a transport under TLS, and was not built.
