@@ -1,11 +1,17 @@
 package dev.custody.storage.compaction;
 
 import dev.custody.runtime.CoalescedTask;
+import dev.custody.storage.Backlog;
 import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.Run;
 import dev.custody.storage.log.WriteAheadLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,9 +76,11 @@ public final class LogReclaimer {
 
     /**
      * @param creditBytes by how much its end reduces the excess
+     * @param maxCheapBytes fixed, because a limit that fell with the space would stop the writers at once
      * @param start the end of the log when the round started
      */
-    private record Round(long logBytes, long creditBytes, long costBytes, long inputBytes, LogEnd start) {}
+    private record Round(
+            long logBytes, long creditBytes, long costBytes, long inputBytes, long maxCheapBytes, LogEnd start) {}
 
     private final StorageContext context;
     private final WriteAheadLog writeAheadLog;
@@ -118,11 +126,21 @@ public final class LogReclaimer {
         });
     }
 
-    /** Accounts for the log that earlier processes have indexed, which precedes offset 0. */
-    void adoptGeneration(long endSegmentNumber, long byteCount) {
-        reclaimedOffset = -byteCount;
-        reclaimedCostOffset = -byteCount;
-        addGeneration(endSegmentNumber, 0, 0);
+    /**
+     * Accounts for the log that earlier processes have indexed, which precedes offset 0. The part above the target is an
+     * extension, so that writers do not wait for it.
+     */
+    void adoptGenerations(long endSegmentNumber, List<Run> referenceRuns) {
+        NavigableMap<Long, List<Run>> runsBySegmentNumber = referenceRuns.stream()
+                .collect(Collectors.groupingBy(Run::getEndSegmentNumber, TreeMap::new, Collectors.toList()));
+        runsBySegmentNumber.putIfAbsent(endSegmentNumber, List.of());
+        runsBySegmentNumber.descendingMap().forEach((segmentNumber, runs) -> {
+            generations.addFirst(new Generation(segmentNumber, reclaimedOffset, reclaimedCostOffset, getNowMillis()));
+            reclaimedOffset -= Run.sumBytes(runs);
+            reclaimedCostOffset -= Backlog.estimateFoldCostBytes(
+                    Run.sumBytes(runs), Run.sumChanges(runs).extentCount());
+        });
+        extensionBytes = Math.max(0, countExcessBytes());
     }
 
     public void addGeneration(long endSegmentNumber, long endOffset, long costOffset) {
@@ -228,6 +246,7 @@ public final class LogReclaimer {
                 logBytes - decayBytes,
                 last.costOffset() - reclaimedCostOffset,
                 queue.getRemainingBytes(),
+                Math.max(0, computeMaxExtensionBytes() - extensionBytes),
                 new LogEnd(writeAheadLog.getEndOffset(), writeAheadLog.getCostOffset(), getNowMillis()));
         reclaimedOffset = last.endOffset();
         reclaimedCostOffset = last.costOffset();
@@ -297,8 +316,7 @@ public final class LogReclaimer {
         long appendedBytes = writeAheadLog.getEndOffset() - current.start().endOffset();
         long appendedCostBytes = writeAheadLog.getCostOffset() - current.start().costOffset();
         double equivalentBytes = (double) appendedCostBytes * current.logBytes() / Math.max(1, current.costBytes());
-        return Math.clamp(
-                appendedBytes - (long) equivalentBytes, 0, Math.max(0, computeMaxExtensionBytes() - extensionBytes));
+        return Math.clamp(appendedBytes - (long) equivalentBytes, 0, current.maxCheapBytes());
     }
 
     private long computeMaxExtensionBytes() {

@@ -32,7 +32,7 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
     /** The cost of a small rewrite, in checkpoints. */
     private static final int SMALL_CHECKPOINT_COUNT = 8;
 
-    /** The input of a fold that writers may have to wait for, in checkpoints. */
+    /** The packed input of a fold that writers may have to wait for, in checkpoints. */
     private static final int DIRECT_FOLD_CHECKPOINT_COUNT = 4;
 
     /** A round does not wait for less than this fraction of a checkpoint, so that a light group holds up no other. */
@@ -108,7 +108,7 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
                 .flatMap(group -> LayerImage.listAllRuns(group.getTree().listImages()).stream())
                 .filter(run -> !run.holdsOwnData())
                 .toList();
-        reclaimer.adoptGeneration(firstSegmentNumber, Run.sumBytes(referenceRuns));
+        reclaimer.adoptGenerations(firstSegmentNumber, referenceRuns);
         groups.forEach(this::planPackedRewrites);
         context.loop().schedule(context.options().checkpointInterval(), () -> {
             isStarting = false;
@@ -203,7 +203,10 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
                             endSegmentNumber,
                             runs -> group.allowsFolds()
                                     && (RewritePlanner.isDense(runs) || foldsScatteredBlocks)
-                                    && Run.sumBytes(runs) <= maxFoldBytes)) {
+                                    && Run.sumBytes(runs.stream()
+                                                    .filter(Run::holdsOwnData)
+                                                    .toList())
+                                            <= maxFoldBytes)) {
                 reclaimer.addRewrite(new Rewrite(context, group, task, false));
             }
         }

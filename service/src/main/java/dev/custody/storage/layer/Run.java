@@ -153,6 +153,11 @@ public record Run(
         return references != null && references.refersToBulkFilesOnly();
     }
 
+    /** Returns a number above those of all log segments to which the run refers. */
+    public long getEndSegmentNumber() {
+        return references == null ? 0 : references.endSegmentNumber();
+    }
+
     public boolean refersToLogBefore(long segmentNumber) {
         return references != null && references.endSegmentNumber() <= segmentNumber && !holdsOwnData();
     }

@@ -170,6 +170,26 @@ class LogReclaimTest {
     }
 
     @Test
+    void admitsWritesAfterRestartWithExtendedLog() {
+        fixture.createLayer(ROOT + 1, ROOT);
+        fixture.setFoldTarget(ROOT);
+        for (int index = 0; index < 400; index++) {
+            fixture.write(ROOT + 1, TestBlocks.createData(index * 16L, 16, 1));
+        }
+        assertThat(fixture.listFiles(FileKind.SEGMENT)).hasSizeGreaterThan(4 * 15);
+
+        volume.crash(new SplittableRandom(1));
+        var restarted = new StoreFixture(volume, OPTIONS);
+        restarted.applyAll();
+        for (int index = 400; index < 800; index++) {
+            restarted.write(ROOT + 1, TestBlocks.createData(index * 16L, 16, 1));
+
+            assertThat(restarted.getStore().measureBacklog()).isLessThan(0.5);
+        }
+        assertThat(restarted.readVersions(ROOT + 1)).hasSize(800 * 16);
+    }
+
+    @Test
     void doesNotExtendLogForBlocksThatAreOverwritten() {
         fixture.createLayer(ROOT + 1, ROOT);
         fixture.setFoldTarget(ROOT);
