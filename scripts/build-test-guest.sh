@@ -2,6 +2,7 @@
 # Usage: build-test-guest.sh IMAGE
 # Builds a bootable disk image for the QEMU test, from Debian's cloud kernel and BusyBox. The guest appends numbered orders
 # to a file on its second disk, syncing only the first ten, and unmounts that disk when its power button is pressed.
+# If that disk has a file named sync, the guest syncs every order, about ten times a second.
 set -euo pipefail
 export PATH=$PATH:/usr/sbin:/sbin
 image=$(readlink -m "$1")
@@ -34,10 +35,11 @@ while [ ! -e /stop ]; do
   count=$((count + 1))
   echo "order $count" >>/data/orders
   [ $count -gt 10 ] || sync
+  [ ! -e /data/sync ] || sync /data/orders || echo "write failed"
   # A direct write shows that the disk is reachable, and leaves the orders in the cache.
   dd if=/dev/zero of=/dev/vda bs=4096 count=1 seek=16000 oflag=direct 2>/dev/null || echo "write failed"
   echo "accepted $count"
-  sleep 0.2
+  if [ -e /data/sync ]; then sleep 0.05; else sleep 0.2; fi
 done
 umount /data && echo "unmounted after $count"
 poweroff -f
@@ -52,4 +54,6 @@ mkfs.vfat -C disk 32768 >/dev/null
 mcopy -i disk kernel/boot/vmlinuz-* ::vmlinuz
 mcopy -i disk initrd syslinux.cfg ::
 syslinux --install disk
-mv disk "$image"
+# Two tests may build the image at once.
+mv disk "$image.$$"
+mv "$image.$$" "$image"

@@ -24,10 +24,11 @@ if [[ $2 == migrate ]]; then
 fi
 
 # The end of a pending target cancels the handover. If that is refused, this host was the source, or nothing is pending.
+# A hook that runs late finds the next handover, whose source is still attached.
 exit_code=0
 run_handover --to-node "${CUSTODY_NODE:?}" --cancel || exit_code=$?
 if ((exit_code == refused_exit_code)); then
-  run_handover --complete || (($? == refused_exit_code))
+  run_handover --complete --if-detached || (($? == refused_exit_code))
 else
   exit "$exit_code"
 fi

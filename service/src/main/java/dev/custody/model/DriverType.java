@@ -8,7 +8,7 @@ public enum DriverType {
     @Wire(1)
     @Stored("PROCESS")
     PROCESS(Duration.ofSeconds(10)),
-    /** Arguments that are appended to the command, and the guest's power button. */
+    /** Arguments that are appended to the command or to a libvirt domain, and the guest's power button. */
     @Wire(2)
     @Stored("QEMU")
     QEMU(Duration.ofSeconds(90));

@@ -28,11 +28,12 @@ public record MachineSpec(
         for (String name : server.parameters().keySet()) {
             if (!PARAMETER_NAMES.contains(name)) {
                 throw new IllegalArgumentException(
-                        "parameter \"%s\" is unknown to a qemu driver, which accepts memory and cpus".formatted(name));
+                        "parameter \"%s\" is unknown to a qemu or libvirt driver, which accepts memory and cpus"
+                                .formatted(name));
             }
         }
         if (server.disks().size() > MAX_DISK_COUNT) {
-            throw new IllegalArgumentException("%d disks exceed a qemu driver's limit of %d"
+            throw new IllegalArgumentException("%d disks exceed a virtual machine's limit of %d"
                     .formatted(server.disks().size(), MAX_DISK_COUNT));
         }
         String memory = server.parameters().get("memory");

@@ -12,11 +12,12 @@ import dev.custody.model.DriverType;
 import dev.custody.model.Units;
 import dev.custody.servers.process.CommandDefinition;
 import dev.custody.servers.process.FreezeDefinition;
+import dev.custody.servers.process.LibvirtTemplate;
 import dev.custody.servers.process.ProcessDefinition;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ public record NodeConfiguration(
     private static final Duration MAX_COMMAND_TIMEOUT = Duration.ofHours(24);
     private static final String DEFAULT_BIND_HOST = "127.0.0.1";
 
-    /** A server driver. {@code type} is {@code process} or {@code qemu}; {@code stopGrace} is a duration such as {@code 10s}. */
+    /** A server driver. {@code type} is {@code process}, {@code qemu} or {@code libvirt}, which has a {@code template}; {@code stopGrace} is a duration such as {@code 10s}. */
     public record Driver(
             String type,
             List<String> command,
@@ -77,9 +78,9 @@ public record NodeConfiguration(
             @Nullable List<String> readyCommand,
             @Nullable String readyTimeout,
             @Nullable List<String> freezeCommand,
-            @Nullable List<String> thawCommand) {
+            @Nullable List<String> thawCommand, @Nullable String template) {
         public Driver(String type, List<String> command, @Nullable String stopGrace) {
-            this(type, command, stopGrace, null, null, null, null);
+            this(type, command, stopGrace, null, null, null, null, null);
         }
 
         public Driver {
@@ -95,8 +96,16 @@ public record NodeConfiguration(
             } else if (readyTimeout != null) {
                 throw new IllegalArgumentException("ready_timeout applies only together with ready_command");
             }
-            if (!type.equals("process") && !type.equals("qemu")) {
-                throw new IllegalArgumentException("type=\"%s\" is unknown; expected process or qemu".formatted(type));
+            if (type.equals("libvirt") != (template != null)) {
+                throw new IllegalArgumentException(
+                        "template is required with type libvirt, and applies to no other type");
+            }
+            if (template != null) {
+                var _ = new LibvirtTemplate(template);
+            }
+            if (!List.of("process", "qemu", "libvirt").contains(type)) {
+                throw new IllegalArgumentException(
+                        "type=\"%s\" is unknown; expected process, qemu or libvirt".formatted(type));
             }
             if (command.isEmpty()) {
                 throw new IllegalArgumentException("command must name a program");
@@ -121,11 +130,12 @@ public record NodeConfiguration(
         }
 
         ProcessDefinition toDefinition() {
-            var driverType = DriverType.valueOf(type.toUpperCase(Locale.ROOT));
+            DriverType driverType = type.equals("process") ? DriverType.PROCESS : DriverType.QEMU;
             return new ProcessDefinition(
                     driverType,
                     command,
-                    stopGrace == null ? driverType.getDefaultStopGrace() : Units.parseDuration(stopGrace));
+                    stopGrace == null ? driverType.getDefaultStopGrace() : Units.parseDuration(stopGrace),
+                    template == null ? null : new LibvirtTemplate(template));
         }
     }
 
@@ -150,6 +160,13 @@ public record NodeConfiguration(
                     .formatted(keyPrefix, timeoutText, MAX_COMMAND_TIMEOUT.toHours()));
         }
         return new CommandDefinition(List.copyOf(command), timeout);
+    }
+
+    public Duration findLongestStopGrace() {
+        return drivers.values().stream()
+                .map(driver -> driver.toDefinition().stopGrace())
+                .max(Comparator.naturalOrder())
+                .orElse(Duration.ZERO);
     }
 
     /** Reads and validates a file. Relative paths in it start at the file's directory. */

@@ -18,7 +18,7 @@ public interface ServerDriver extends MigrationDriver {
         PAUSED,
         /** It suspended itself because a write found no space, and the driver has told it to try again. */
         OUT_OF_SPACE,
-        /** The server has exited but left parts running, which must be stopped before it starts again. */
+        /** The server has exited but left parts running, or its host is shutting down. It must be stopped. */
         EXITING,
         /** Nothing of it remains, and the driver has forgotten it. */
         EXITED

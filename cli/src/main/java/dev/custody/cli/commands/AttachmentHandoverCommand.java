@@ -22,10 +22,28 @@ final class AttachmentHandoverCommand extends ServerChangeCommand {
     @Option(names = "--complete", description = "Fence the source now, and not at the target's first write.")
     private boolean complete;
 
+    @Option(
+            names = "--if-detached",
+            description = "With --complete: refuse unless only the target's connections can write.")
+    private boolean requiresDetachedSource;
+
     @Override
     int runMaintenance(MaintenanceClient client) {
         if (cancel && complete) {
             throw new CommandException(ExitCode.USAGE, "pass only one of --cancel and --complete");
+        }
+        if (requiresDetachedSource && !complete) {
+            throw new CommandException(ExitCode.USAGE, "--if-detached applies only to --complete");
+        }
+        if (requiresDetachedSource) {
+            String targetName = client.findSoleWritingNode(server.getGroupName(), server.getServerName());
+            if (targetName == null || (nodeName != null && !nodeName.equals(targetName))) {
+                throw new CommandException(
+                        ExitCode.REFUSED,
+                        "the source may still be attached; see `custody attachment list %s`"
+                                .formatted(server.getGroupName()));
+            }
+            return runChange(client, ServerAction.COMPLETE_HANDOVER, targetName);
         }
         if (cancel || complete) {
             return runChange(client, cancel ? ServerAction.CANCEL_HANDOVER : ServerAction.COMPLETE_HANDOVER, nodeName);

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             NodeRunCommand.class,
             NodeCheckCommand.class,
+            NodeStopServersCommand.class,
             NodeListCommand.class,
             NodeMaintenanceCommand.class,
             NodeDrainCommand.class,

@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 /** A command that changes one server. */
 abstract class ServerChangeCommand extends MaintenanceCommand {
     @Mixin
-    private ServerReference server;
+    ServerReference server;
 
     @Override
     final ApiClient selectRegion(ClusterClient cluster) {

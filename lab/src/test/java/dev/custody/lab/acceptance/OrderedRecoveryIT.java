@@ -47,6 +47,7 @@ class OrderedRecoveryIT {
                     List.of("sh", "-c", PROBE_SCRIPT),
                     "10s",
                     null,
+                    null,
                     null))));
 
     @Test

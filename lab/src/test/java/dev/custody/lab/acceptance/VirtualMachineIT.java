@@ -1,5 +1,7 @@
 package dev.custody.lab.acceptance;
 
+import static dev.custody.lab.acceptance.OrderGuest.countOrders;
+import static dev.custody.lab.acceptance.OrderGuest.waitForOrders;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +30,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A Linux guest under the qemu driver, with disks that were imported by standard tools. */
 class VirtualMachineIT {
-    private static final Path BOOT_IMAGE = Path.of("target", "test-guest.raw").toAbsolutePath();
     private static final String HOST = "north-1";
 
     @Order(1)
@@ -43,6 +44,7 @@ class VirtualMachineIT {
     final SmallVolumes volumes = new SmallVolumes(cluster);
 
     private final Operator operator = new Operator(cluster, "orders");
+    private final OrderGuest guest = new OrderGuest(cluster, operator);
 
     @Test
     void bootsSurvivesARestartOfItsNodeAndFlushesIntoTheBackup() throws Exception {
@@ -67,7 +69,7 @@ class VirtualMachineIT {
         assertThat(Files.readString(console))
                 .contains("unmounted after " + orderCount)
                 .doesNotContain("write failed", "I/O error");
-        checkOrders(backupId, orderCount);
+        guest.checkOrders(backupId, orderCount);
     }
 
     /** The orders after the tenth are only in the guest's memory until it shuts down. */
@@ -90,7 +92,7 @@ class VirtualMachineIT {
         String backupId = operator.resyncGroup(NORTH, "protected");
         String consoles = Files.readString(sourceConsole) + Files.readString(targetConsole);
         assertThat(consoles).doesNotContain("write failed", "I/O error").containsOnlyOnce("unmounted after ");
-        checkOrders(backupId, Integer.parseInt(consoles.replaceAll("(?s).*unmounted after (\\d+).*", "$1")));
+        guest.checkOrders(backupId, Integer.parseInt(consoles.replaceAll("(?s).*unmounted after (\\d+).*", "$1")));
     }
 
     @Test
@@ -149,7 +151,8 @@ class VirtualMachineIT {
     /** The names of the further disks share their first 20 characters. */
     @Test
     void bootsWithMoreDisksThanTheRootBusHoldsAndGivesEachItsOwnSerial() throws Exception {
-        importDisks();
+        applyGroup("");
+        guest.importDisks(false);
         applyGroup(
                 "driver: vm,",
                 IntStream.rangeClosed(1, 30)
@@ -168,37 +171,11 @@ class VirtualMachineIT {
                 .startsWith("system", "data", "postgres-tablespace-");
     }
 
-    private void checkOrders(String backupId, int orderCount) throws Exception {
-        String image = operator.exportBackup(backupId).resolve("data.raw").toString();
-        cluster.runProgram("e2fsck", "-fn", image).assertSuccess();
-        cluster.runProgram("debugfs", "-R", "dump /orders orders", image).assertSuccess();
-        assertThat(Files.readAllLines(cluster.getWorkingDirectory().resolve("orders")))
-                .isEqualTo(IntStream.rangeClosed(1, orderCount)
-                        .mapToObj(number -> "order " + number)
-                        .toList());
-    }
-
     private ManagedProcess startMachine() throws IOException, InterruptedException {
-        importDisks();
+        applyGroup("");
+        guest.importDisks(false);
         applyGroup("driver: vm, parameters: {memory: 128MiB, cpus: '1'},");
         return listMachines(NORTH).getFirst();
-    }
-
-    private void importDisks() throws IOException, InterruptedException {
-        if (!Files.exists(BOOT_IMAGE)) {
-            cluster.runProgram(
-                            Path.of("../scripts/build-test-guest.sh")
-                                    .toAbsolutePath()
-                                    .toString(),
-                            BOOT_IMAGE.toString())
-                    .assertSuccess();
-        }
-        applyGroup("");
-        cluster.runProgram("nbdcopy", BOOT_IMAGE.toString(), cluster.getExportUrl(NORTH, "orders/system"))
-                .assertSuccess();
-        cluster.runProgram("mke2fs", "-q", "-t", "ext4", "data.raw", "64M").assertSuccess();
-        cluster.runProgram("nbdcopy", "data.raw", cluster.getExportUrl(NORTH, "orders/data"))
-                .assertSuccess();
     }
 
     private void applyGroup(String driverSettings) throws IOException {
@@ -224,17 +201,5 @@ class VirtualMachineIT {
 
     private List<ManagedProcess> listMachines(String region) throws IOException {
         return cluster.getLocalCluster().listManagedServers(region);
-    }
-
-    private static void waitForOrders(Path console, long orderCount) {
-        Operator.awaitCondition(orderCount + " orders in " + console).until(() -> countOrders(console) >= orderCount);
-    }
-
-    private static long countOrders(Path console) throws IOException {
-        return Files.exists(console)
-                ? Files.readAllLines(console).stream()
-                        .filter(line -> line.contains("accepted "))
-                        .count()
-                : 0;
     }
 }

@@ -57,6 +57,19 @@ class ReleaseArchiveIT {
     }
 
     @Test
+    void systemdAcceptsUnitThatStopsServersBeforeTheNode() throws Exception {
+        String unit = Files.readString(archive.root().resolve("share/systemd/custody-servers.service"));
+        Path installedUnit = Files.writeString(
+                workingDirectory.resolve("custody-servers.service"),
+                unit.replace("/opt/custody", archive.root().toString()));
+
+        assertThat(runProgram("systemd-analyze", "verify", installedUnit.toString())
+                        .stderr())
+                .doesNotContain("custody-servers.service");
+        assertThat(unit.lines()).anyMatch(line -> line.startsWith("After=custody.service"));
+    }
+
+    @Test
     void systemdAcceptsUnitThatLeavesManagedServersRunning() throws Exception {
         String unit = Files.readString(archive.root().resolve("share/systemd/custody.service"));
         Path installedUnit = Files.writeString(

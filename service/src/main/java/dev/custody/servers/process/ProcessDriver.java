@@ -39,6 +39,7 @@ public final class ProcessDriver implements ServerDriver {
 
     private final ProcessRecordStore store;
     private final GatewaySocket gatewaySocket;
+    private final HostShutdown shutdown;
     private final String region;
     private final String gatewayUrl;
     private final Supplier<Map<String, ProcessDefinition>> definitions;
@@ -64,6 +65,7 @@ public final class ProcessDriver implements ServerDriver {
             Supplier<Map<String, ProcessDefinition>> definitions) {
         this.store = new ProcessRecordStore(dataDirectory);
         this.gatewaySocket = new GatewaySocket(dataDirectory);
+        this.shutdown = new HostShutdown(dataDirectory);
         this.region = region;
         this.gatewayUrl = gatewayUrl;
         this.definitions = definitions;
@@ -158,7 +160,8 @@ public final class ProcessDriver implements ServerDriver {
     public void startIncomingInstance(ServerInstance instance, ServerSpec server, long migrationIndex)
             throws IOException {
         if (!hasQemuDefinition(instance)) {
-            throw new IllegalArgumentException("driver=%s does not have type qemu".formatted(instance.driverName()));
+            throw new IllegalArgumentException(
+                    "driver=%s does not have type qemu or libvirt".formatted(instance.driverName()));
         }
         startProcess(instance, server, migrationIndex);
     }
@@ -166,6 +169,9 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public @Nullable MigrationEndpoint listenForMemory(ServerInstance instance) throws IOException {
         QemuMigration migration = getMigration(instance);
+        if (LibvirtLaunch.isCreatingDomain(migration.monitor())) {
+            return null;
+        }
         try {
             var _ = migration.monitor().queryStatus();
         } catch (IOException _) {
@@ -206,8 +212,22 @@ public final class ProcessDriver implements ServerDriver {
 
     private void startProcess(ServerInstance instance, ServerSpec server, @Nullable Long migrationIndex)
             throws IOException {
-        ProcessBuilder builder = createProcessBuilder(instance, server, migrationIndex != null);
-        QemuMonitor monitor = hasQemuDefinition(instance) ? QemuMonitor.chooseSocket(instance) : null;
+        if (shutdown.isInProgress()) {
+            throw new IllegalArgumentException(
+                    "the host is shutting down; otherwise run `custody node stop-servers --cancel` there");
+        }
+        ProcessDefinition definition = getDefinition(instance);
+        QemuMonitor monitor = definition.type() == DriverType.QEMU ? QemuMonitor.chooseSocket(instance) : null;
+        LibvirtLaunch launch = monitor == null || definition.template() == null
+                ? null
+                : new LibvirtLaunch(definition.template(), instance, monitor);
+        boolean isIncoming = migrationIndex != null;
+        ProcessBuilder builder = createProcessBuilder(
+                instance,
+                server,
+                launch == null
+                        ? createCommand(definition, instance, server, isIncoming)
+                        : launch.createCommand(definition.command(), isIncoming));
         ProcessRecord record = store.createRecord(
                 instance,
                 new ProcessRecord.Driver(
@@ -218,6 +238,15 @@ public final class ProcessDriver implements ServerDriver {
             if (migrationIndex != null) {
                 new QemuMigration(monitor).writeIndex(migrationIndex);
             }
+        }
+        if (launch != null) {
+            Path workingDirectory = store.getWorkingDirectory(instance);
+            launch.writeFiles(
+                    server,
+                    URI.create(gatewayUrl),
+                    gatewaySocket.formatClientPath(workingDirectory),
+                    workingDirectory,
+                    isIncoming);
         }
         lastStopGraces.put(instance.driverName(), getStopGrace(instance.driverName()));
         long pid = builder.start().pid();
@@ -233,8 +262,14 @@ public final class ProcessDriver implements ServerDriver {
         }
     }
 
+    /** A host's shutdown makes every instance {@code EXITING}, which has it stopped. */
     @Override
     public State inspectInstance(ServerInstance instance) throws IOException {
+        State state = inspectProcesses(instance);
+        return state != State.EXITED && shutdown.isInProgress() ? State.EXITING : state;
+    }
+
+    private State inspectProcesses(ServerInstance instance) throws IOException {
         ProcessRecord record = getRecord(instance);
         ProcessStatus leader = record.findLiveLeader();
         if (leader != null && leader.paused()) {
@@ -295,6 +330,9 @@ public final class ProcessDriver implements ServerDriver {
     }
 
     private State inspectMachine(ServerInstance instance, QemuMonitor monitor) throws IOException {
+        if (LibvirtLaunch.isCreatingDomain(monitor)) {
+            throw new IOException("libvirt is still creating the domain");
+        }
         Long signalNanos = powerSignalNanos.get(instance.instanceId());
         if (signalNanos != null && System.nanoTime() - signalNanos >= POWER_SIGNAL_INTERVAL.toNanos()) {
             sendPowerSignal(instance, monitor);
@@ -343,7 +381,7 @@ public final class ProcessDriver implements ServerDriver {
         }
     }
 
-    private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server, boolean isIncoming) {
+    private ProcessDefinition getDefinition(ServerInstance instance) {
         ProcessDefinition definition = definitions.get().get(instance.driverName());
         if (definition == null) {
             throw new IllegalArgumentException("driver=%s is not in this node's configuration, which defines %s"
@@ -351,6 +389,11 @@ public final class ProcessDriver implements ServerDriver {
                             instance.driverName(),
                             new TreeSet<>(definitions.get().keySet())));
         }
+        return definition;
+    }
+
+    private List<String> createCommand(
+            ProcessDefinition definition, ServerInstance instance, ServerSpec server, boolean isIncoming) {
         List<String> command = new ArrayList<>(definition.command());
         if (definition.type() == DriverType.QEMU) {
             command.addAll(QemuArguments.createArguments(
@@ -363,6 +406,10 @@ public final class ProcessDriver implements ServerDriver {
         if (isIncoming) {
             command.addAll(List.of("-S", "-incoming", "defer"));
         }
+        return command;
+    }
+
+    private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server, List<String> command) {
         ProcessBuilder builder = ProcessSessions.createProcessBuilder(
                 store.wrapCommand(instance, command), store.getWorkingDirectory(instance), store.getLogFile(instance));
         builder.environment().keySet().removeIf(name -> name.startsWith(ServerEnvironment.PREFIX));

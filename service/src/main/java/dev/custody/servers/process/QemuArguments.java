@@ -11,6 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The arguments that give a QEMU virtual machine its disks, size, console and monitors. */
 final class QemuArguments {
@@ -20,26 +24,21 @@ final class QemuArguments {
     /** The free slots of the root PCI bus, beside a display and one network card. */
     private static final int MAX_ROOT_BUS_DISK_COUNT = 28;
 
+    /** Leaves half of the root bus to the devices of a template. */
+    private static final int MAX_LIBVIRT_ROOT_BUS_DISK_COUNT = 16;
+
     private static final int DISKS_PER_BRIDGE = 30;
 
     private QemuArguments() {}
 
-    /** Names hold no comma, so they cannot add a property to an option. Other text is passed as JSON. */
+    /** Names hold no comma, so they cannot add a property to an option. Other text is escaped, or passed as JSON. */
     static List<String> createArguments(
             ServerInstance instance, ServerSpec server, URI gateway, Path gatewaySocket, Path monitorSocket) {
-        List<String> arguments = new ArrayList<>(List.of(
-                "-name",
-                instance.groupName() + "/" + instance.serverName(),
-                "-display",
-                "none",
-                "-qmp",
-                "unix:%s,server=on,wait=off".formatted(monitorSocket.toString().replace(",", ",,")),
-                "-qmp",
-                "unix:%s.qmp,server=on,wait=off".formatted(instance.serverName()),
-                "-chardev",
-                "file,id=custody-console,append=on,path=%s.console".formatted(instance.serverName()),
-                "-serial",
-                "chardev:custody-console"));
+        List<String> arguments = new ArrayList<>(
+                List.of("-name", instance.groupName() + "/" + instance.serverName(), "-display", "none"));
+        arguments.addAll(createMonitor(monitorSocket));
+        arguments.addAll(createMonitor(Path.of(instance.serverName() + ".qmp")));
+        arguments.addAll(createConsole(instance, Path.of("")));
         MachineSpec machine = MachineSpec.parseServer(server);
         if (machine.memoryMebibytes() != null) {
             arguments.addAll(List.of("-m", machine.memoryMebibytes() + "M"));
@@ -47,34 +46,98 @@ final class QemuArguments {
         if (machine.cpuCount() != null) {
             arguments.addAll(List.of("-smp", machine.cpuCount().toString()));
         }
+        arguments.addAll(createDisks(
+                instance, server, gateway, gatewaySocket, MAX_ROOT_BUS_DISK_COUNT, QemuArguments::formatProperties));
+        return arguments;
+    }
+
+    /**
+     * Returns what a domain's XML cannot express. QEMU creates the devices that are given as JSON last, so these must be JSON like
+     * libvirt's, or they would take the slots of those. A null {@code consoleDirectory} adds no serial port.
+     */
+    static List<String> createLibvirtArguments(
+            ServerInstance instance,
+            ServerSpec server,
+            URI gateway,
+            Path gatewaySocket,
+            Path monitorSocket,
+            @Nullable Path consoleDirectory) {
+        List<String> arguments = new ArrayList<>(createMonitor(monitorSocket));
+        if (consoleDirectory != null) {
+            arguments.addAll(createConsole(instance, consoleDirectory));
+        }
+        arguments.addAll(createDisks(
+                instance, server, gateway, gatewaySocket, MAX_LIBVIRT_ROOT_BUS_DISK_COUNT, ObjectNode::toString));
+        return arguments;
+    }
+
+    static String escapePath(Path path) {
+        return path.toString().replace(",", ",,");
+    }
+
+    private static List<String> createMonitor(Path socket) {
+        return List.of("-qmp", "unix:%s,server=on,wait=off".formatted(escapePath(socket)));
+    }
+
+    private static List<String> createConsole(ServerInstance instance, Path directory) {
+        return List.of(
+                "-chardev",
+                "file,id=custody-console,append=on,path="
+                        + escapePath(directory.resolve(instance.serverName() + ".console")),
+                "-serial",
+                "chardev:custody-console");
+    }
+
+    private static List<String> createDisks(
+            ServerInstance instance,
+            ServerSpec server,
+            URI gateway,
+            Path gatewaySocket,
+            int maxRootBusCount,
+            Function<ObjectNode, String> formatDevice) {
+        List<String> arguments = new ArrayList<>();
+        Map<String, String> serialsByDisk = MachineSpec.deriveSerials(server);
         List<String> diskNames = server.listDiskNames();
-        boolean usesBridges = diskNames.size() > MAX_ROOT_BUS_DISK_COUNT;
         for (int diskIndex = 0; diskIndex < diskNames.size(); diskIndex++) {
             String diskName = diskNames.get(diskIndex);
             String nodeName = "custody-disk-" + diskIndex;
             ObjectNode blockDevice = describeExport(gateway, gatewaySocket, instance.formatExportName(diskName))
                     .put("node-name", nodeName);
-            // QEMU gives bootindex 0 to the image of a -kernel option.
-            String device = "virtio-blk-pci,drive=%s,serial=%s,bootindex=%d"
-                    .formatted(nodeName, machine.serialsByDisk().get(diskName), diskIndex + 1);
             arguments.addAll(List.of("-blockdev", blockDevice.toString()));
-            arguments.addAll(usesBridges ? createBridgedDevice(device, diskIndex) : List.of("-device", device));
+            // QEMU gives bootindex 0 to the image of a -kernel option.
+            ObjectNode device = createObject()
+                    .put("driver", "virtio-blk-pci")
+                    .put("drive", nodeName)
+                    .put("serial", serialsByDisk.get(diskName))
+                    .put("bootindex", diskIndex + 1);
+            List<ObjectNode> devices =
+                    diskNames.size() > maxRootBusCount ? addBridge(device, diskIndex) : List.of(device);
+            devices.forEach(added -> arguments.addAll(List.of("-device", formatDevice.apply(added))));
         }
         return arguments;
     }
 
     /** A bridge precedes its first disk. Its slot 0 is reserved for the hot-plug controller. */
-    private static List<String> createBridgedDevice(String device, int diskIndex) {
+    private static List<ObjectNode> addBridge(ObjectNode device, int diskIndex) {
         int bridgeNumber = diskIndex / DISKS_PER_BRIDGE + 1;
         int slot = diskIndex % DISKS_PER_BRIDGE + 1;
-        String bridgedDevice = "%s,bus=custody-bridge-%d,addr=0x%x".formatted(device, bridgeNumber, slot);
+        String bridgeId = "custody-bridge-" + bridgeNumber;
+        device.put("bus", bridgeId).put("addr", "0x%x".formatted(slot));
         return slot == 1
                 ? List.of(
-                        "-device",
-                        "pci-bridge,id=custody-bridge-%1$d,chassis_nr=%1$d".formatted(bridgeNumber),
-                        "-device",
-                        bridgedDevice)
-                : List.of("-device", bridgedDevice);
+                        createObject()
+                                .put("driver", "pci-bridge")
+                                .put("id", bridgeId)
+                                .put("chassis_nr", bridgeNumber),
+                        device)
+                : List.of(device);
+    }
+
+    private static String formatProperties(ObjectNode device) {
+        return device.propertyStream()
+                .map(property -> (property.getKey().equals("driver") ? "" : property.getKey() + "=")
+                        + property.getValue().asText())
+                .collect(Collectors.joining(","));
     }
 
     /** QEMU keeps the credentials with which it started, so over TLS it could not reconnect after a rotation or expiry. */

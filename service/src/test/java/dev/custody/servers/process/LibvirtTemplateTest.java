@@ -1,0 +1,69 @@
+package dev.custody.servers.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.custody.model.MachineSpec;
+import dev.custody.servers.DirectiveVersion;
+import dev.custody.servers.ServerInstance;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LibvirtTemplateTest {
+    private static final MachineSpec MACHINE = new MachineSpec(2048L, 4, Map.of());
+    private static final LibvirtTemplate TEMPLATE = new LibvirtTemplate("""
+            <?xml version="1.0"?>
+            <domain type="kvm" xmlns:q="http://libvirt.org/schemas/domain/qemu/1.0">
+              <name>old</name><memory unit="GiB">1</memory><currentMemory>5</currentMemory><vcpu placement="static">1</vcpu>
+              <devices><interface/><interface><mac address="52:54:00:00:00:01"/></interface><interface/></devices>
+              <q:commandline><q:arg value="-first"/></q:commandline>
+            </domain>
+            """);
+
+    @Test
+    void replacesIdentityAndSizeAndKeepsTheRest() {
+        assertThat(TEMPLATE.createDomain(createInstance("db"), MACHINE, List.of("<\"&")))
+                .contains(
+                        "<name>db@orders</name>",
+                        "<memory unit=\"MiB\">2048</memory>",
+                        "<vcpu placement=\"static\">4</vcpu>",
+                        "52:54:00:00:00:01")
+                .containsSubsequence("-first", "&lt;&quot;&amp;", "CUSTODY_INSTANCE_ID", "</q:commandline>")
+                .doesNotContain("currentMemory");
+    }
+
+    @Test
+    void givesEachServerTheSameAddressesAtEveryStart() {
+        assertThat(listIdentifiers("db"))
+                .hasSize(3)
+                .doesNotHaveDuplicates()
+                .isEqualTo(listIdentifiers("db"))
+                .doesNotContainAnyElementsOf(listIdentifiers("web"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<domain>", "<network/>", "<!DOCTYPE domain [<!ENTITY a 'b'>]><domain/>"})
+    void refusesInvalidTemplate(String xml) {
+        assertThatThrownBy(() -> new LibvirtTemplate(xml))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageStartingWith("template ");
+    }
+
+    private static List<String> listIdentifiers(String serverName) {
+        return Pattern.compile("<uuid>[^<]+|\"02(:[0-9a-f]{2}){5}\"")
+                .matcher(TEMPLATE.createDomain(createInstance(serverName), MACHINE, List.of()))
+                .results()
+                .map(match -> match.group())
+                .toList();
+    }
+
+    private static ServerInstance createInstance(String serverName) {
+        return new ServerInstance(
+                UUID.randomUUID(), "orders", serverName, "vm", 1, new DirectiveVersion(1, 1, 0), List.of());
+    }
+}
