@@ -16,8 +16,8 @@ so it looks exactly like an [abandoned connection](writer-sessions.md#late-write
 | A declaration while one is pending? | Replace it; or refuse | Refuse once a target has attached. A guest that has migrated but not written is still a pending target, and replacing would fence it |
 
 That last case is why `--complete` exists. The hook calls it when the source's domain stops. It cannot tell a source from a failed target, so it first tries to cancel
-a handover to its own node. If the hook of a failed target ran only after the next migration to a third node had attached, it would complete that one early. The
-source would then get I/O errors, and lose no write. This follows from reading; no run showed it.
+a handover to its own node. A hook that ran only after the next migration to a third node had attached completed that one early, and fenced its running source.
+Comparing the hook's start with the declaration would need the hosts' clocks. Instead `--if-detached` completes only if no other connection could write, which harms nobody whenever it runs.
 
 ## Managed machines
 
@@ -46,7 +46,7 @@ its console lines, so it includes one ordinary interval.
 | The primary killed at the start of one | 2.1 s, and it completed | 0 |
 | Each node killed and started in turn, under the managed guest | 2.2, 2.6 and, for its own host, 15 s | 0 |
 
-The managed guest then failed over and back, with every order on its disk. A guest under libvirt still does not survive a restart of its own gateway.
+The managed guest then failed over and back, with every order on its disk. For guests under libvirt, see [its driver](libvirt-driver.md).
 
 ## Tests
 
