@@ -78,7 +78,8 @@ public record NodeConfiguration(
             @Nullable List<String> readyCommand,
             @Nullable String readyTimeout,
             @Nullable List<String> freezeCommand,
-            @Nullable List<String> thawCommand, @Nullable String template) {
+            @Nullable List<String> thawCommand,
+            @Nullable String template) {
         public Driver(String type, List<String> command, @Nullable String stopGrace) {
             this(type, command, stopGrace, null, null, null, null, null);
         }

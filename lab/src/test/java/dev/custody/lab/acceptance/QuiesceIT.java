@@ -30,7 +30,8 @@ class QuiesceIT {
                     null,
                     null,
                     List.of("sh", "-c", SCRIPT + "; . ./action", "freeze"),
-                    List.of("sh", "-c", SCRIPT, "thaw")))));
+                    List.of("sh", "-c", SCRIPT, "thaw"),
+                    null))));
 
     @Test
     void thawsAfterASuccessAFailureAndAKillOfTheHost() throws IOException {

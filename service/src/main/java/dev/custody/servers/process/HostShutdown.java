@@ -14,7 +14,7 @@ public final class HostShutdown {
     }
 
     public void beginShutdown() throws IOException {
-        if (!Files.isDirectory(file.getParent())) {
+        if (!Files.isDirectory(file.resolveSibling("."))) {
             // No server has ever run, and the node must own this directory.
             return;
         }
