@@ -133,6 +133,11 @@ export class RegionClient {
     return this.#callApi('/nodes');
   }
 
+  /** @returns {Promise<Schema<'CapacityReport'>>} */
+  getCapacityReport() {
+    return this.#callApi('/reports/capacity');
+  }
+
   /** @param {Record<string, string>} query @returns {Promise<Schema<'AuditPage'>>} */
   readAuditPage(query) {
     return this.#callApi(`/audit?${new URLSearchParams(query)}`);

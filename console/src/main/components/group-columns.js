@@ -1,6 +1,6 @@
 import { h } from 'preact';
 import { sumBy } from '../model/collections.js';
-import { formatBytes, formatDuration, formatNumber } from '../model/format.js';
+import { formatBytes, formatDuration, formatNumber, NO_VALUE } from '../model/format.js';
 import { ItemLink, Labels } from './basics.js';
 import { Custody, PROTECTIONS, ProtectionBadge } from './status.js';
 
@@ -38,6 +38,19 @@ export const GROUP_COLUMNS = {
     getValue: (group) => group.ageSeconds,
     renderCell: (group) => formatDuration(group.ageSeconds),
   },
+  stored: {
+    title: 'Stored',
+    layout: 'numeric',
+    getValue: findMaxStoredBytes,
+    renderCell: (group) => formatBytes(findMaxStoredBytes(group)),
+  },
+  latency: {
+    title: 'Latency',
+    layout: 'numeric',
+    getValue: findMaxLatencySeconds,
+    renderCell: (group) =>
+      sumRate(group, 'requests_per_second') ? `${(findMaxLatencySeconds(group) * 1000).toFixed(1)} ms` : NO_VALUE,
+  },
   iops: {
     title: 'IOPS',
     layout: 'numeric',
@@ -55,6 +68,16 @@ export const GROUP_COLUMNS = {
 /** @param {import('../model/fleet.js').Group} group @param {keyof Schema<'RequestRates'>} rateName */
 function sumRate(group, rateName) {
   return sumBy([...group.sides.values()], (side) => side.rates?.[rateName] ?? 0);
+}
+
+/** @param {import('../model/fleet.js').Group} group */
+function findMaxStoredBytes(group) {
+  return Math.max(0, ...[...group.sides.values()].map((side) => side.stored_bytes));
+}
+
+/** @param {import('../model/fleet.js').Group} group */
+function findMaxLatencySeconds(group) {
+  return Math.max(0, ...[...group.sides.values()].map((side) => side.rates?.latency_seconds ?? 0));
 }
 
 /** @param {string} region @returns {GroupColumn} */

@@ -80,6 +80,8 @@ export function GroupsPage({ session, fleet }) {
         GROUP_COLUMNS.age,
         GROUP_COLUMNS.iops,
         GROUP_COLUMNS.bandwidth,
+        GROUP_COLUMNS.latency,
+        GROUP_COLUMNS.stored,
         GROUP_COLUMNS.priority,
         GROUP_COLUMNS.labels,
       ],

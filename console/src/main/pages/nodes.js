@@ -81,9 +81,46 @@ export function NodesPage({ session }) {
         },
       ],
     }),
+    h(CapacityTable, { session }),
     h(MissingReplicaTable, { polls }),
     dialogNode && h(MaintenanceDialog, { session, node: dialogNode, onClose: () => setDialogNode(null) }),
   );
+}
+
+/** It is absent until a region has enough history. @param {{session: import('../app.js').PageProps['session']}} props */
+function CapacityTable({ session }) {
+  const rows = useRegionPolls(session, (client) => client.getCapacityReport()).flatMap(({ data }) => data ?? []);
+  if (rows.every((report) => report.growth_bytes_per_day === null)) {
+    return null;
+  }
+  return renderTable({
+    label: 'Capacity',
+    rows,
+    getKey: (report) => report.region,
+    emptyText: 'No region has answered.',
+    columns: [
+      { title: 'Region', getValue: (report) => report.region },
+      {
+        title: 'Free',
+        layout: 'numeric',
+        getValue: (report) => report.free_bytes,
+        renderCell: (report) => formatBytes(report.free_bytes),
+      },
+      {
+        title: 'Growth per day',
+        layout: 'numeric',
+        getValue: (report) => report.growth_bytes_per_day,
+        renderCell: ({ growth_bytes_per_day: bytes }) =>
+          bytes === null ? NO_VALUE : `${bytes < 0 ? '-' : ''}${formatBytes(Math.abs(bytes))}`,
+      },
+      {
+        title: 'Days left',
+        layout: 'numeric',
+        getValue: (report) => report.days_left,
+        renderCell: (report) => (report.days_left === null ? NO_VALUE : formatNumber(Math.floor(report.days_left))),
+      },
+    ],
+  });
 }
 
 /** @param {{polls: import('../model/polls.js').Poll<Schema<'NodeList'>>[]}} props */

@@ -78,7 +78,9 @@ public final class ApiSamples {
                 0,
                 isDeleted,
                 null,
-                state == CustodyState.ACTIVE ? new RequestRates(100.0 * epoch, divergedBytes) : RequestRates.NONE);
+                state == CustodyState.ACTIVE
+                        ? new RequestRates(100.0 * epoch, divergedBytes, epoch == 2 ? 0.02 : 0.001)
+                        : RequestRates.NONE);
         return new GroupView(name, "node-1", List.of("node-1"), List.of("node-1"), 1, status);
     }
 

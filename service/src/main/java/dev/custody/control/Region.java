@@ -33,6 +33,9 @@ public interface Region {
 
     Collection<NodeRegistration> listRegistrations();
 
+    /** Blocks on the configuration store. */
+    UsageHistory readUsageHistory();
+
     /** Returns the name of the node that is the controller, or null during an election. */
     @Nullable
     String findControllerName();

@@ -43,6 +43,9 @@ final class Znodes {
     /** Has an ephemeral {@link StorageReport} per running node. It has no cache; see {@link StorageReportReader}. */
     static final String REPORTS = "/reports";
 
+    /** Holds the {@link UsageHistory}. It has no cache. */
+    static final String USAGE = "/usage";
+
     /** Has the controller election's ephemeral sequential children, each holding its node's name. */
     static final String CONTROLLER = "/controller";
 

@@ -59,6 +59,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final RecoveryFence fence;
     private final GroupCreator groupCreator;
     private final ControllerElection election;
+    private final String nodeName;
     private final Worker sessionWorker;
     private final Worker placementWorker;
     private final Worker electionWorker;
@@ -84,6 +85,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         witnessStore = new ZooKeeperWitnessStore(
                 curator, caches.witness(), () -> isConnected() && getCacheAge().compareTo(MAX_QUORUM_SILENCE) < 0);
         NodeRegistration registration = currentRegistration.get();
+        nodeName = registration.name();
         reporter = new StorageReporter(curator, registration.capacityBytes());
         reportReader = new StorageReportReader(curator, caches);
         failingDisks = new FailingDisks(caches.liveNodes(), () -> sessionWorker.execute(this::publishNode));
@@ -144,6 +146,11 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         Rebalancer rebalancer = new Rebalancer(curator, caches, reportReader, repairDelay);
         election.addListener(rebalancer);
         placementWorker.scheduleRepeatedly(Rebalancer.ROUND_INTERVAL, rebalancer::runRound);
+        placementWorker.scheduleRepeatedly(UsageStore.CHECK_INTERVAL, () -> {
+            if (nodeName.equals(findControllerName())) {
+                new UsageStore(curator).addSampleIfDue(listNodes(), System.currentTimeMillis());
+            }
+        });
         election.setCandidacy(true);
     }
 
@@ -269,6 +276,11 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         return caches.nodes().getValues().values().stream()
                 .map(node -> node.describeHost(caches.liveNodes().getValues().containsKey(node.name())))
                 .toList();
+    }
+
+    @Override
+    public UsageHistory readUsageHistory() {
+        return new UsageStore(curator).readHistory();
     }
 
     @Override

@@ -233,10 +233,12 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             retryLater.run();
             return;
         }
+        long arrivalMillis = context.getLoop().getMonotonicMillis();
         Consumer<GroupReply> respond = reply -> {
             if (reply.error() == DiskError.REPAIR_PENDING) {
                 retryLater.run();
             } else {
+                rateLimiter.recordReply(header.request(), arrivalMillis);
                 finish.accept(new GroupMessage.Response(header.groupId(), header.callId(), reply));
             }
         };

@@ -120,7 +120,7 @@ final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
                 Transport.Scope.LINK,
                 nodeId,
                 NodeMessages.TYPES,
-                security.createChannelSecurity(NodeTls::createLinkSecurity));
+                instruments.meterLinkChannels(security.createChannelSecurity(NodeTls::createLinkSecurity)));
         regionTransport.start(getBindAddress(configuration.nodePort()));
         linkTransport.start(getBindAddress(configuration.linkPort()));
         serverDriver = ProcessDriver.open(

@@ -206,6 +206,15 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/NodeList'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/reports/capacity:
+    get:
+      operationId: getCapacityReport
+      summary: The storage nodes' space, its growth, and the days until it is full
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/CapacityReport'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups:
     get:
       operationId: listGroups
@@ -1312,6 +1321,7 @@ components:
       properties:
         requests_per_second: {type: number}
         bytes_per_second: {type: integer, format: int64}
+        latency_seconds: {description: The mean time from the arrival at the primary to its reply, type: number}
     RepairProgress:
       type: object
       properties:
@@ -1779,6 +1789,18 @@ components:
           description: Those of its running replicas; empty if its primary did not answer
           type: array
           items: {$ref: '#/components/schemas/RepairProgress'}
+    CapacityReport:
+      description: The sums include each stopped storage node as it was last sampled
+      type: object
+      properties:
+        region: {type: string}
+        used_bytes: {type: integer, format: int64}
+        free_bytes: {type: integer, format: int64}
+        history_seconds: {description: 'The period from which the growth is computed, of at most 7 days', type: integer, format: int64}
+        growth_bytes_per_day: {description: Null with less than an hour of history, type: [integer, 'null'], format: int64}
+        days_left: {description: Null unless the used space grows, type: [number, 'null']}
+        fullest_node: {type: [string, 'null']}
+        fullest_node_used_percent: {type: [number, 'null']}
     NodeSpace:
       description: The volume that holds a node's data directory, to within 0.5% of its size
       type: object

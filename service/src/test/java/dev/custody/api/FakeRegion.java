@@ -8,6 +8,7 @@ import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
 import dev.custody.control.RegionIdentity;
+import dev.custody.control.UsageHistory;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
@@ -231,6 +232,11 @@ final class FakeRegion implements Region, GroupClient {
     @Override
     public String getName() {
         return "north";
+    }
+
+    @Override
+    public UsageHistory readUsageHistory() {
+        return UsageHistory.EMPTY;
     }
 
     @Override

@@ -134,7 +134,7 @@ public record MergedGroup(
         return mergeViews(name, views);
     }
 
-    /** Sums the regions that answered, because both sides of a split serve clients. */
+    /** Sums the regions that answered, because both sides of a split serve clients. The latency is the higher one. */
     public RequestRates sumRates() {
         List<RequestRates> rates = regions.values().stream()
                 .filter(Objects::nonNull)
@@ -142,7 +142,17 @@ public record MergedGroup(
                 .toList();
         return new RequestRates(
                 rates.stream().mapToDouble(RequestRates::requestsPerSecond).sum(),
-                rates.stream().mapToLong(RequestRates::bytesPerSecond).sum());
+                rates.stream().mapToLong(RequestRates::bytesPerSecond).sum(),
+                rates.stream().mapToDouble(RequestRates::latencySeconds).max().orElse(0));
+    }
+
+    /** Returns the size of one replica, in the region in which that is larger. */
+    public long findMaxStoredBytes() {
+        return regions.values().stream()
+                .filter(Objects::nonNull)
+                .mapToLong(Side::storedBytes)
+                .max()
+                .orElse(0);
     }
 
     public boolean hasBeenDeleted() {

@@ -16,7 +16,9 @@ final class GroupListCommand extends ClusterCommand {
     enum SortKey {
         NAME,
         IOPS,
-        BANDWIDTH
+        BANDWIDTH,
+        LATENCY,
+        SPACE
     }
 
     @Mixin
@@ -28,7 +30,7 @@ final class GroupListCommand extends ClusterCommand {
     @Option(
             names = "--sort",
             paramLabel = "KEY",
-            description = "Order by name (default), or by iops or bandwidth with the highest first.")
+            description = "Order by name (default), or by iops, bandwidth, latency or space with the highest first.")
     private SortKey sortKey = SortKey.NAME;
 
     @Override
@@ -58,6 +60,9 @@ final class GroupListCommand extends ClusterCommand {
         return switch (sortKey) {
             case NAME -> Comparator.comparing(MergedGroup::name);
             case IOPS -> Comparator.comparingDouble(group -> -group.sumRates().requestsPerSecond());
+            case LATENCY ->
+                Comparator.comparingDouble(group -> -group.sumRates().latencySeconds());
+            case SPACE -> Comparator.comparingLong(group -> -group.findMaxStoredBytes());
             case BANDWIDTH ->
                 Comparator.comparingLong(group -> -group.sumRates().bytesPerSecond());
         };

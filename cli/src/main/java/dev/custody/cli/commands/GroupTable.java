@@ -31,7 +31,7 @@ final class GroupTable {
     static String formatRows(List<String> regionNames, List<MergedGroup> groups) {
         List<String> headers = new ArrayList<>(List.of("GROUP", "PROTECTION", "LAG", "AGE"));
         regionNames.forEach(regionName -> headers.add(regionName.toUpperCase(Locale.ROOT)));
-        headers.addAll(List.of("IOPS", "BANDWIDTH"));
+        headers.addAll(List.of("STORED", "LATENCY", "IOPS", "BANDWIDTH"));
         Table table = new Table(headers.toArray(String[]::new));
         for (MergedGroup group : groups) {
             List<String> cells = new ArrayList<>(List.of(
@@ -44,6 +44,11 @@ final class GroupTable {
                             ? ""
                             : formatSide(group.regions().get(regionName))));
             RequestRates rates = group.sumRates();
+            cells.add(formatBytes(group.findMaxStoredBytes()));
+            cells.add(
+                    rates.requestsPerSecond() == 0
+                            ? "-"
+                            : String.format(Locale.ROOT, "%.1f ms", rates.latencySeconds() * 1000));
             cells.add(Long.toString((long) Math.ceil(rates.requestsPerSecond())));
             cells.add(formatBytes(rates.bytesPerSecond()) + "/s");
             table.addRow(cells.toArray());

@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "report",
         description = "Print a report, or write it as CSV or HTML.",
-        subcommands = {ReportRpoCommand.class, ReportRtoCommand.class})
+        subcommands = {ReportRpoCommand.class, ReportRtoCommand.class, ReportCapacityCommand.class})
 final class ReportCommands {}

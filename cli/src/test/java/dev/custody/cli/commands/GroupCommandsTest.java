@@ -58,7 +58,7 @@ class GroupCommandsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"name, a, 100, 1.0", "iops, b, 300, 2.0", "bandwidth, c, 200, 3.0"})
+    @CsvSource({"name, a, 100, 1.0", "iops, b, 300, 2.0", "bandwidth, c, 200, 3.0", "latency, c, 200, 3.0"})
     void sortsGroupsByRate(String sortKey, String expectedName, int expectedIops, String expectedKibibytes) {
         cluster.setGroups(
                 List.of(

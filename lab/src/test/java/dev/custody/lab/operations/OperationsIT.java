@@ -7,6 +7,8 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.Json;
 import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
@@ -88,6 +90,52 @@ class OperationsIT {
 
     @Test
     @Order(2)
+    void answersEveryQueryOfTheDashboard(@TempDir Path prometheusDirectory) throws Exception {
+        List<String> expressions = Json.MAPPER
+                .readTree(Path.of("../packaging/share/grafana/custody.json").toFile())
+                .findValuesAsText("expr");
+        try (var prometheus = new PrometheusServer(cluster, prometheusDirectory);
+                NbdClient disk =
+                        NbdClient.connect(cluster.listNodes(NORTH).getFirst().nbdUrl(), "g0/data")) {
+            awaitCondition("every query has a number")
+                    .ignoreExceptionsInstanceOf(IOException.class)
+                    .untilAsserted(() -> {
+                        disk.write(0, new byte[8192]);
+                        for (String expression : expressions) {
+                            List<String> values = prometheus.runQuery(
+                                    expression.replace("$region", ".*").replace("$__rate_interval", "1m"));
+                            assertThat(values)
+                                    .as(expression)
+                                    .anyMatch(value ->
+                                            (expression.contains("custody_link") || expression.contains("latency"))
+                                                    ? Double.parseDouble(value) > 0
+                                                    : !value.equals("NaN"));
+                        }
+                    });
+        }
+        assertThat(expressions).hasSizeGreaterThan(10);
+    }
+
+    @Test
+    @Order(3)
+    void reportsCapacityOfBothRegions() throws IOException {
+        JsonNode regions = CommandOutput.runCustody(
+                        "report",
+                        "capacity",
+                        "--json",
+                        "--config=" + cluster.getLayout().getClientConfigurationFile())
+                .assertSuccess()
+                .parseJson()
+                .required("regions");
+
+        assertThat(regions)
+                .hasSize(2)
+                .allSatisfy(region ->
+                        assertThat(region.required("free_bytes").asLong()).isPositive());
+    }
+
+    @Test
+    @Order(4)
     void restartsEveryNodeInTurnWithoutErrorOnTheOthers() throws Exception {
         List<LocalNode> nodes = cluster.listNodes(NORTH);
         for (LocalNode node : nodes) {
@@ -121,7 +169,7 @@ class OperationsIT {
     }
 
     @Test
-    @Order(3)
+    @Order(5)
     void adoptsManagedServerAfterItsHostLostTheDataDirectory() throws Exception {
         createGroups(
                 "managed", 1, "driver: %s, hosts: {north: north-1}, ".formatted(ClusterOptions.ORDER_ENTRY_DRIVER));
@@ -148,7 +196,7 @@ class OperationsIT {
 
     /** The cut's log stays far below one line per group. {@code LogRateLimiterTest} covers a duration of days. */
     @Test
-    @Order(4)
+    @Order(6)
     void reportsCutOfThousandsOfGroupsWithBoundedLogsAndSeries() throws Exception {
         LocalNode node = cluster.listNodes(NORTH).getFirst();
         int initialSeriesCount = probes.scrapeMetrics(node).size();

@@ -42,6 +42,16 @@ public final class RateLimiter {
         });
     }
 
+    /** Ignores all requests but the reads and writes of live disks. */
+    public void recordReply(GroupRequest<?> request, long arrivalMillis) {
+        if (request instanceof GroupRequest.Write
+                || (request instanceof GroupRequest.Read read
+                        && read.attachment().backupId() == null)) {
+            long nowMillis = context.getLoop().getMonotonicMillis();
+            meter.recordReply(nowMillis, nowMillis - arrivalMillis);
+        }
+    }
+
     public RequestRates computeRates() {
         return meter.computeRates(context.getLoop().getMonotonicMillis());
     }

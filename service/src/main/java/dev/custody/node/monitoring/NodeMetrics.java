@@ -12,6 +12,8 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.Collector;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -31,6 +33,10 @@ final class NodeMetrics {
         sampleGauges.registerRegionGauges();
         restrictedGroups = new RestrictedGroupGauge(registry);
         node.instruments().registerMeters(registry);
+        Labels labels =
+                Labels.of("region", node.region().getName(), "node", node.id().name());
+        Collector latencies = () -> node.instruments().takeLatencyHistogram(labels);
+        registry.getPrometheusRegistry().register(latencies);
         registerNodeGauges(node, readiness);
         new JvmMemoryMetrics().bindTo(registry);
         new JvmGcMetrics().bindTo(registry);

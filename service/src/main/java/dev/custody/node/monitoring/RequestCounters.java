@@ -3,6 +3,8 @@ package dev.custody.node.monitoring;
 import dev.custody.group.rpc.GroupReply;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,12 +20,19 @@ final class RequestCounters {
     private final LongAdder byteCount = new LongAdder();
     private final LongAdder durationNanos = new LongAdder();
 
+    private final LatencyHistogram histogram = new LatencyHistogram();
+
+    HistogramDataPointSnapshot takeHistogram(Labels labels) {
+        return histogram.takeSnapshot(labels, durationNanos.sum());
+    }
+
     void countOnReply(CompletableFuture<? extends GroupReply> call, long requestBytes) {
         long startNanos = System.nanoTime();
         call.thenAccept(reply -> {
             long elapsedNanos = System.nanoTime() - startNanos;
             requestCount.increment();
             durationNanos.add(elapsedNanos);
+            histogram.recordDuration(elapsedNanos);
             if (elapsedNanos > SLOW_REQUEST_NANOS) {
                 slowCount.increment();
             }

@@ -4,10 +4,13 @@ import dev.custody.group.rpc.GroupClient;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.WaitReason;
 import dev.custody.runtime.flow.WaitTimes;
+import dev.custody.security.ChannelSecurity;
 import dev.custody.transport.IsolationDetector;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -29,6 +32,7 @@ public final class ShardInstruments {
     private final List<AtomicReference<Double>> backlogSamples = new CopyOnWriteArrayList<>();
     private final RequestCounters reads = new RequestCounters();
     private final RequestCounters writes = new RequestCounters();
+    private final LinkBytes linkBytes = new LinkBytes();
 
     /** Call it on {@code loop} after the shard's recovery, which blocks the loop for as long as it takes. */
     public void probeLoop(EventLoop loop) {
@@ -72,6 +76,19 @@ public final class ShardInstruments {
         return new MeteredGroupClient(client, reads, writes);
     }
 
+    public ChannelSecurity meterLinkChannels(ChannelSecurity security) {
+        return linkBytes.meterChannels(security);
+    }
+
+    HistogramSnapshot takeLatencyHistogram(Labels labels) {
+        return HistogramSnapshot.builder()
+                .name("custody_gateway_latency_seconds")
+                .help("Time that disk requests took")
+                .dataPoint(reads.takeHistogram(labels.add("operation", "read")))
+                .dataPoint(writes.takeHistogram(labels.add("operation", "write")))
+                .build();
+    }
+
     Duration findMaxLoopDelay() {
         return probes.stream()
                 .map(LoopProbe::getDelay)
@@ -82,6 +99,7 @@ public final class ShardInstruments {
     void registerMeters(MeterRegistry registry) {
         reads.registerMeters(registry, "read");
         writes.registerMeters(registry, "write");
+        linkBytes.registerMeters(registry);
         WaitReason.WRITE_REASONS.forEach(reason -> registerWaitCounter(registry, "write", reason, writeWaitTimes));
         WaitReason.CHUNK_REASONS.forEach(reason -> registerWaitCounter(registry, "chunk", reason, chunkWaitTimes));
         Gauge.builder(

@@ -23,9 +23,13 @@ final class RequestMeterTest {
         var meter = new RequestMeter(START_MILLIS);
         for (long elapsedMillis = 0; elapsedMillis < loadMillis; elapsedMillis += 10) {
             meter.recordRequest(START_MILLIS + elapsedMillis, 512);
+            meter.recordReply(START_MILLIS + elapsedMillis, elapsedMillis % 20 == 0 ? 0 : 500);
         }
 
         assertThat(meter.computeRates(START_MILLIS + loadMillis + idleMillis))
-                .isEqualTo(new RequestRates(expectedRequestsPerSecond, 512L * expectedRequestsPerSecond));
+                .isEqualTo(new RequestRates(
+                        expectedRequestsPerSecond,
+                        512L * expectedRequestsPerSecond,
+                        expectedRequestsPerSecond == 0 ? 0 : 0.25));
     }
 }
