@@ -58,11 +58,15 @@ during which the live disks lay behind 1,000 runs. The same happens after a rest
 |---|---|---|
 | At first | 0.04 to 0.05 | 0.14 |
 | A directory of the newest run for each address, in the index cache | 0.21 to 0.37 | 0.45 |
-| Not merged: the directory also keeps the list of sources until the tree changes | 0.79 to 0.92 | 1.34 |
+| The directory also keeps the list of sources until the tree changes | 0.79 to 0.92 | 1.34 |
 
 The directory takes 5 KiB of cache for each 4 MiB that is read, so uniform random reads of a disk above about 25 GB gain little. That needs a merged index on disk.
 Two minutes after the last point, live reads were at 0.30, 0.68 and 0.67 in the three rows. The copy-outs may not have ended by then.
 The last row passed `StoreModelTest` and the simulator with its threshold lowered to one source.
+
+The released code was measured again on two clusters, with three pairs of 2 s each at depth 32, a load average above 50, and all content verified. Live reads against a group without points
+were at 0.59 to 0.99 just after the last point, and **0.73 to 0.97** a minute later (median 0.89, for a target of 0.9). The oldest point was at 1.19 to 1.48 of the newest.
+After a restore of the oldest point, on one cluster, live reads were at 0.89, 1.13 and 1.28.
 
 ### Heap
 
