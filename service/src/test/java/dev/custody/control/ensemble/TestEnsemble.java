@@ -25,7 +25,12 @@ public final class TestEnsemble implements Closeable {
     private static final String HOST = "127.0.0.1";
 
     /** Ports lie below the ephemeral range, so that no outgoing connection takes one while its member is stopped. */
-    private static int nextPort = 10_000 + (int) (ProcessHandle.current().pid() % 40) * 200;
+    private static int nextPort = 10_000;
+
+    private static final int PORT_RANGE_SIZE = 100;
+
+    /** A JVM owns each range on whose first port it listens, so that no parallel test takes a stopped member's port. */
+    private static final List<ServerSocket> RANGE_LOCKS = new ArrayList<>();
 
     private final Path directory;
     private final Ensemble ensemble;
@@ -119,10 +124,18 @@ public final class TestEnsemble implements Closeable {
 
     private static synchronized int findFreePort() {
         while (true) {
-            try (ServerSocket socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
+            int port = nextPort++;
+            assertThat(port).isLessThan(32_768);
+            boolean startsRange = port % PORT_RANGE_SIZE == 0;
+            try {
+                var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+                if (!startsRange) {
+                    socket.close();
+                    return port;
+                }
+                RANGE_LOCKS.add(socket);
             } catch (IOException portInUse) {
-                assertThat(nextPort).isLessThan(32_768);
+                nextPort = port + (startsRange ? PORT_RANGE_SIZE : 1);
             }
         }
     }
