@@ -1,5 +1,11 @@
 package dev.custody.group;
 
+import dev.custody.group.delta.ChunkDecoding;
+import dev.custody.mirror.ChunkPayload;
+import dev.custody.replication.PayloadEncoding;
+import dev.custody.model.BlockBatch;
+import java.util.function.Consumer;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.peer.ArrivalTimes;
@@ -109,6 +115,16 @@ final class GroupReplica implements StateMachine {
     @Override
     public void recordUncommittedEntry(LogEntry entry) {
         arrivalTimes.recordArrival(entry);
+    }
+
+    @Override
+    public void decodePayload(PayloadEncoding encoding, boolean isBulk, Consumer<Optional<BlockBatch>> callback) {
+        Set<Long> layerIds = state.listRetainedLayerIds();
+        new ChunkDecoding(shard.context().loop(), ChunkPayload.fromEncoding(encoding), isBulk, callback)
+                .readSources(
+                        layers,
+                        layerIds.contains(encoding.baseLayerId()) ? encoding.baseLayerId() : Layers.EMPTY,
+                        layerIds.contains(encoding.stagingLayerId()) ? encoding.stagingLayerId() : Layers.EMPTY);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.custody.mirror;
 
+import dev.custody.replication.PayloadEncoding;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.model.Wire;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A chunk's blocks as they cross the link: either {@code blocks}, or their {@code encoding} by {@link ChunkCodec}.
+ * A payload that its receiver has decoded has both.
  *
  * @param baseExtents the blocks of the delta's base that the decoder needs
  * @param referencedExtents the blocks of the delta's target that the decoder needs. The receiver has acknowledged them.
@@ -32,12 +34,28 @@ public record ChunkPayload(
         return new ChunkPayload(blocks, null, List.of(), List.of());
     }
 
+    public static ChunkPayload fromEncoding(PayloadEncoding shared) {
+        return new ChunkPayload(BlockBatch.EMPTY, shared.bytes(), shared.baseExtents(), shared.referencedExtents());
+    }
+
+    /** Returns the form in which other replicas can decode the blocks, or null if those arrived uncompressed. */
+    public @Nullable PayloadEncoding toEncoding(long baseLayerId, long stagingLayerId) {
+        return encoding == null
+                ? null
+                : new PayloadEncoding(encoding, baseLayerId, baseExtents, stagingLayerId, referencedExtents);
+    }
+
+    public ChunkPayload withBlocks(BlockBatch decodedBlocks) {
+        return new ChunkPayload(decodedBlocks, encoding, baseExtents, referencedExtents);
+    }
+
+    /** Returns whether the blocks are still to be decoded. */
     public boolean isCompressed() {
-        return encoding != null;
+        return encoding != null && blocks.getExtentCount() == 0;
     }
 
     public int getByteCount() {
-        return encoding == null
+        return encoding == null || !isCompressed()
                 ? blocks.getByteCount()
                 : encoding.length + (baseExtents.size() + referencedExtents.size()) * EXTENT_WIRE_BYTES;
     }

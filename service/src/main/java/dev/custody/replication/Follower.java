@@ -56,7 +56,7 @@ final class Follower implements Role {
         ackedPlacementVersion = replica.getPlacement().version();
         ackTask = new CoalescedTask(context.loop(), this::sendAck);
         applyTask = new CoalescedTask(context.loop(), this::applyEntries);
-        payloads = new PayloadFetcher(context, log, primaryNode);
+        payloads = new PayloadFetcher(context, log, copy.getStateMachine(), primaryNode);
     }
 
     PayloadFetcher getPayloads() {

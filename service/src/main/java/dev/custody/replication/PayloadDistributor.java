@@ -67,6 +67,9 @@ final class PayloadDistributor {
                         context.loop().getRandom().nextLong())
                 : payload.sharing().payloadId();
         var localCopy = new LocalPayload(context, primary.getCopy().getLog(), payloadId, payload.blocks());
+        if (payload.encoding() != null) {
+            context.payloadServer().pinEncoding(payloadId, payload.encoding());
+        }
         pendingPayloads.add(new PendingPayload(nextSequence++, payloadId, payload, localCopy, onReady));
         localCopy.storeBlocks(payload.isBulk(), primary::scheduleProgress);
         primary.scheduleProgress();
@@ -120,11 +123,11 @@ final class PayloadDistributor {
                         .allMatch(receiver -> receiver.getPayloads().isAnswered(pending.sequence()));
     }
 
-    /** Of a bulk delta that enters at the primary, one follower at a time fetches each payload, from the previous one. The least busy is first. */
+    /** Of an uncompressed bulk delta that enters at the primary, one follower at a time fetches each payload, from the previous one. The least busy is first. */
     private void sendOffers(PendingPayload pending, List<LogSender> receivers) {
         Payload payload = pending.payload();
         long sequence = pending.sequence();
-        boolean isChained = payload.isBulk() && payload.sharing() == null;
+        boolean isChained = payload.isBulk() && payload.sharing() == null && payload.encoding() == null;
         String holderNode = payload.sharing() == null
                 ? context.localNode().name()
                 : payload.sharing().entryNode();
@@ -151,7 +154,8 @@ final class PayloadDistributor {
                     payload.blocks().getByteCount(),
                     payload.isBulk(),
                     new Flow(payload.trafficClass(), primary.getGroupId()),
-                    holderNode);
+                    holderNode,
+                    payload.encoding() == null ? 0 : payload.encoding().bytes().length);
             receiver.getPayloads().sendOffer(offer);
             if (isChained) {
                 return;

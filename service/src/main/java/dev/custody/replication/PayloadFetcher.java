@@ -1,5 +1,7 @@
 package dev.custody.replication;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Optional;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.PayloadAck;
@@ -44,6 +46,7 @@ final class PayloadFetcher {
 
     private final ReplicationContext context;
     private final GroupLog log;
+    private final StateMachine stateMachine;
     private final NodeId primaryNode;
     private final NavigableMap<Long, Fetch> fetchesBySequence = new TreeMap<>();
 
@@ -53,7 +56,8 @@ final class PayloadFetcher {
     private Delivery fallback = Delivery.FROM_HOLDER;
     private long fallbackEndTick;
 
-    PayloadFetcher(ReplicationContext context, GroupLog log, NodeId primaryNode) {
+    PayloadFetcher(ReplicationContext context, GroupLog log, StateMachine stateMachine, NodeId primaryNode) {
+        this.stateMachine = stateMachine;
         this.context = context;
         this.log = log;
         this.primaryNode = primaryNode;
@@ -92,8 +96,16 @@ final class PayloadFetcher {
         if (blocks == null) {
             fetch.retryWithFallback();
         } else {
-            arrivalTick = context.getTickCount();
+            fetch.recordArrival();
             fetch.storeBlocks(blocks);
+        }
+    }
+
+    void receiveEncoding(PayloadRequest request, PayloadEncoding encoding) {
+        Fetch fetch = fetchesBySequence.get(request.sequence());
+        if (fetch != null && request.equals(fetch.request)) {
+            fetch.recordArrival();
+            stateMachine.decodePayload(encoding, fetch.offer.isBulk(), fetch::completeDecoding);
         }
     }
 
@@ -130,7 +142,12 @@ final class PayloadFetcher {
     }
 
     private void startFetch(PayloadOffer offer) {
-        var fetch = new Fetch(offer);
+        startFetch(offer, offer.encodedByteCount() > 0 && context.intake().isNetworkLimited(primaryNode.name(), offer.byteCount()));
+    }
+
+    /** Decoding costs reads and CPU time, so it pays only while the network is the limit (journal/encoded-payloads.md). */
+    private void startFetch(PayloadOffer offer, boolean isEncoded) {
+        var fetch = new Fetch(offer, isEncoded);
         fetchesBySequence.put(offer.sequence(), fetch);
         fetch.acquireBlocks();
     }
@@ -158,6 +175,7 @@ final class PayloadFetcher {
         final PayloadOffer offer;
         final Delivery delivery = getDelivery();
         final String sourceName;
+        final boolean isEncoded;
         IntakeCredit.@Nullable Credit credit;
         PayloadAck.@Nullable Status status;
 
@@ -171,7 +189,8 @@ final class PayloadFetcher {
         long grantTick;
         long requestTick;
 
-        Fetch(PayloadOffer offer) {
+        Fetch(PayloadOffer offer, boolean isEncoded) {
+            this.isEncoded = isEncoded;
             this.offer = offer;
             boolean usesHolder = delivery == Delivery.FROM_HOLDER
                     && !offer.holderNode().equals(context.localNode().name())
@@ -191,6 +210,7 @@ final class PayloadFetcher {
                                 context.loop(),
                                 sourceName,
                                 offer.payloadFlow(),
+                                isEncoded ? offer.encodedByteCount() : offer.byteCount(),
                                 offer.byteCount(),
                                 this::requestBlocks);
             }
@@ -202,7 +222,7 @@ final class PayloadFetcher {
             long grantId = context.loop().getRandom().nextLong();
             int stripeIndex = offer.isBulk() ? 1 + Math.floorMod(grantId, stripeCount) : 0;
             request = new PayloadRequest(
-                    offer.groupId(), offer.sequence(), offer.payloadId(), grantId, stripeIndex, offer.payloadFlow());
+                    offer.groupId(), offer.sequence(), offer.payloadId(), grantId, stripeIndex, offer.payloadFlow(), isEncoded);
             grantTick = context.getTickCount();
             requestTick = grantTick;
             context.payloadServer().sendRequest(sourceName, request);
@@ -240,13 +260,27 @@ final class PayloadFetcher {
             startFetch(offer);
         }
 
-        void storeBlocks(BlockBatch blocks) {
+        void recordArrival() {
             request = null;
-            if (credit != null) {
-                credit.recordArrival();
-                if (offer.isBulk()) {
-                    sendAck(PayloadAck.Status.ARRIVED);
-                }
+            arrivalTick = context.getTickCount();
+            requireNonNull(credit).recordArrival();
+        }
+
+        /** A source can be damaged here, or not yet applied. The blocks themselves are fetched then. */
+        void completeDecoding(Optional<BlockBatch> blocks) {
+            if (!equals(fetchesBySequence.get(offer.sequence()))) {
+                blocks.ifPresent(BlockBatch::releaseData);
+            } else if (blocks.isPresent()) {
+                storeBlocks(blocks.get());
+            } else {
+                releaseCredit();
+                startFetch(offer, false);
+            }
+        }
+
+        void storeBlocks(BlockBatch blocks) {
+            if (credit != null && offer.isBulk()) {
+                sendAck(PayloadAck.Status.ARRIVED);
             }
             payload = new LocalPayload(context, log, offer.payloadId(), blocks);
             payload.storeBlocks(offer.isBulk(), () -> {
@@ -260,7 +294,8 @@ final class PayloadFetcher {
         void sendAck(PayloadAck.@Nullable Status newStatus) {
             if (newStatus != null) {
                 status = newStatus;
-                int maxPayloadBytes = credit == null ? 0 : context.intake().getMaxPayloadBytes(sourceName);
+                double ratio = offer.encodedByteCount() == 0 ? 1 : (double) offer.byteCount() / offer.encodedByteCount();
+                int maxPayloadBytes = credit == null ? 0 : context.intake().getMaxPayloadBytes(sourceName, ratio);
                 var ack = new PayloadAck(
                         offer.groupId(), offer.term(), offer.sessionId(), offer.sequence(), status, maxPayloadBytes);
                 context.outbox().send(primaryNode, ack);

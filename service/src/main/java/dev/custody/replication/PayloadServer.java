@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.model.BlockBatch;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.PayloadEnd;
@@ -27,6 +28,7 @@ final class PayloadServer {
     private final Network network;
     private final LongSupplier tickCounter;
     private final Map<UUID, BlockBatch> pinnedPayloads = new HashMap<>();
+    private final Map<UUID, PayloadEncoding> pinnedEncodings = new HashMap<>();
     private final LinkedHashMap<Long, UsedGrant> usedGrantsById = new LinkedHashMap<>();
 
     /** Chunks that have entered the region here, and that no primary has offered yet. Evicting one only costs a fetch. */
@@ -62,7 +64,12 @@ final class PayloadServer {
         pinnedPayloads.put(payloadId, blocks);
     }
 
+    void pinEncoding(UUID payloadId, PayloadEncoding encoding) {
+        pinnedEncodings.put(payloadId, encoding);
+    }
+
     void unpinPayload(UUID payloadId) {
+        pinnedEncodings.remove(payloadId);
         pinnedPayloads.remove(payloadId);
     }
 
@@ -98,10 +105,13 @@ final class PayloadServer {
         int stripeIndex =
                 used == null ? network.openStripes(nodeName, request.stripeIndex() + 1) - 1 : used.stripeIndex();
         usedGrantsById.put(request.grantId(), new UsedGrant(stripeIndex, tickCounter.getAsLong()));
-        network.send(
-                nodeName,
-                used == null && blocks != null
-                        ? new BulkPayload(request, stripeIndex, blocks)
-                        : new PayloadEnd(request, stripeIndex));
+        PayloadEncoding encoding = pinnedEncodings.get(request.payloadId());
+        if (used == null && request.isEncoded() && encoding != null) {
+            network.send(nodeName, new EncodedPayload(request, stripeIndex, encoding));
+        } else if (used == null && !request.isEncoded() && blocks != null) {
+            network.send(nodeName, new BulkPayload(request, stripeIndex, blocks));
+        } else {
+            network.send(nodeName, new PayloadEnd(request, stripeIndex));
+        }
     }
 }

@@ -192,6 +192,12 @@ final class Replica {
         }
     }
 
+    void receiveEncoding(PayloadRequest request, PayloadEncoding encoding) {
+        if (role instanceof Follower follower) {
+            follower.getPayloads().receiveEncoding(request, encoding);
+        }
+    }
+
     void receiveFromFollower(NodeId sender, FollowerMessage message) {
         if (role instanceof Primary primary && message.term() == primary.getTerm()) {
             primary.receive(sender, message);

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
@@ -265,6 +266,10 @@ public final class ReplicaManager {
             runOnReplica(
                     payload.request().groupId(),
                     replica -> replica.receivePayload(payload.request(), payload.blocks()));
+        } else if (message instanceof EncodedPayload payload) {
+            runOnReplica(
+                    payload.request().groupId(),
+                    replica -> replica.receiveEncoding(payload.request(), payload.encoding()));
         } else if (message instanceof PayloadEnd end) {
             runOnReplica(end.request().groupId(), replica -> replica.receivePayload(end.request(), null));
         }

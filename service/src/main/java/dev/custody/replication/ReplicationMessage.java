@@ -107,6 +107,7 @@ public sealed interface ReplicationMessage extends Message {
      * Grants credit for one payload to a node that holds it. A repetition is answered with a {@link PayloadEnd}.
      *
      * @param grantId random
+     * @param isEncoded asks for an {@link EncodedPayload} in place of a {@link BulkPayload}
      */
     @Wire(280)
     record PayloadRequest(
@@ -115,7 +116,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(3) UUID payloadId,
             @Wire(4) long grantId,
             @Wire(5) int stripeIndex,
-            @Wire(6) Flow payloadFlow)
+            @Wire(6) Flow payloadFlow,
+            @Wire(7) boolean isEncoded)
             implements ReplicationMessage {}
 
     @Wire(35)
@@ -144,7 +146,23 @@ public sealed interface ReplicationMessage extends Message {
         }
     }
 
-    /** No {@link BulkPayload} for {@code request} follows on this connection. One that has not arrived is lost. */
+    @Wire(285)
+    record EncodedPayload(
+            @Wire(1) PayloadRequest request,
+            @Wire(2) int stripeIndex,
+            @Wire(3) PayloadEncoding encoding) implements ReplicationMessage {
+        @Override
+        public Flow getFlow() {
+            return request.payloadFlow();
+        }
+
+        @Override
+        public int getStripeIndex() {
+            return stripeIndex;
+        }
+    }
+
+    /** No payload for {@code request} follows on this connection. One that has not arrived is lost. */
     @Wire(281)
     record PayloadEnd(
             @Wire(1) PayloadRequest request, @Wire(2) int stripeIndex) implements ReplicationMessage {
@@ -271,7 +289,12 @@ public sealed interface ReplicationMessage extends Message {
         long sessionId();
     }
 
-    /** Asks a follower to fetch a {@link Payload} from {@code holderNode}. {@code sequence} counts the payloads of the term. */
+    /**
+     * Asks a follower to fetch a {@link Payload} from {@code holderNode}.
+     *
+     * @param sequence counts the payloads of the term
+     * @param encodedByteCount the size of the {@link PayloadEncoding} that the primary holds, or 0
+     */
     @Wire(282)
     record PayloadOffer(
             @Wire(1) UUID groupId,
@@ -282,7 +305,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(6) int byteCount,
             @Wire(7) boolean isBulk,
             @Wire(8) Flow payloadFlow,
-            @Wire(9) String holderNode)
+            @Wire(9) String holderNode,
+            @Wire(10) int encodedByteCount)
             implements PrimaryMessage {}
 
     /** Names the oldest unanswered {@link PayloadOffer}, in case it or its answer was lost. */

@@ -1,5 +1,8 @@
 package dev.custody.replication;
 
+import dev.custody.model.BlockBatch;
+import java.util.function.Consumer;
+import java.util.Optional;
 import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
@@ -12,6 +15,11 @@ public interface StateMachine {
 
     /** {@code entry} has just been appended to this replica's log, and was not committed when its primary sent it. */
     default void recordUncommittedEntry(LogEntry entry) {}
+
+    /** Decodes against this replica's layers. {@code callback} gets no blocks if those lack a source, or it is damaged. */
+    default void decodePayload(PayloadEncoding encoding, boolean isBulk, Consumer<Optional<BlockBatch>> callback) {
+        callback.accept(Optional.empty());
+    }
 
     /** Encodes the state as of the last entry applied, for a checkpoint. */
     byte[] encodeState();

@@ -145,7 +145,7 @@ class BulkPayloadTest extends GroupFixture {
         ReplicaNode primary = region.getNode("n1");
 
         ReplicatedLog log = primary.findStateMachine(groupId).getLog();
-        log.replicatePayload(new Payload(detachedBlocks, true, TrafficClass.RECOVERY, null), () -> {
+        log.replicatePayload(new Payload(detachedBlocks, true, TrafficClass.RECOVERY, null, null), () -> {
             log.append(ByteBuffer.allocate(Long.BYTES).putLong(value).array(), detachedBlocks);
             // Applying the entry can release the buffer at this point if commits do not wait for the follower.
             primary.getLoop().execute(() -> {
@@ -266,7 +266,7 @@ class BulkPayloadTest extends GroupFixture {
         var isReady = new AtomicBoolean();
         getPrimaryLog()
                 .replicatePayload(
-                        new Payload(CheckedStateMachine.createBlocks(1), true, TrafficClass.RECOVERY, null), () -> {
+                        new Payload(CheckedStateMachine.createBlocks(1), true, TrafficClass.RECOVERY, null, null), () -> {
                             assertThat(countBulkFiles()).isEqualTo(3);
                             isReady.set(true);
                         });
@@ -367,7 +367,7 @@ class BulkPayloadTest extends GroupFixture {
         var codec = new WireCodec(List.of(ReplicationMessage.class));
 
         assertThat(List.of(
-                        new BulkPayload(new PayloadRequest(groupId, 1, new UUID(0, 1), 1, 1, Flow.CONTROL), 1, blocks),
+                        new BulkPayload(new PayloadRequest(groupId, 1, new UUID(0, 1), 1, 1, Flow.CONTROL, false), 1, blocks),
                         new ReplicationBatch(1, 0, List.of(), 0, List.of(append), 0, Flow.CONTROL, 0)))
                 .map(codec::encodeMessage)
                 .allSatisfy(body ->

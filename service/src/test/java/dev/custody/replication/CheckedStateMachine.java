@@ -83,7 +83,7 @@ final class CheckedStateMachine implements StateMachine {
     void writeBulkValue(long value, PayloadSharing sharing) {
         BlockBatch blocks = createBlocks(value);
         log.replicatePayload(
-                new Payload(blocks, true, TrafficClass.RECOVERY, sharing),
+                new Payload(blocks, true, TrafficClass.RECOVERY, sharing, null),
                 () -> appendValue(value, 0, (command, _) -> log.append(command, blocks)));
     }
 

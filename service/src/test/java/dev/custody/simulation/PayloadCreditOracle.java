@@ -1,5 +1,6 @@
 package dev.custody.simulation;
 
+import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.PayloadRequest;
 import dev.custody.transport.Message;
@@ -23,10 +24,15 @@ final class PayloadCreditOracle {
         if (message instanceof PayloadRequest request) {
             issuedGrants.add(new Grant(receiverName, senderName, request.grantId()));
         } else if (message instanceof BulkPayload payload) {
-            var grant = new Grant(senderName, receiverName, payload.request().grantId());
-            if (!issuedGrants.contains(grant) || !usedGrants.add(grant)) {
-                throw new AssertionError("a payload was sent under %s, which is unknown or used".formatted(grant));
-            }
+            useGrant(new Grant(senderName, receiverName, payload.request().grantId()));
+        } else if (message instanceof EncodedPayload payload) {
+            useGrant(new Grant(senderName, receiverName, payload.request().grantId()));
+        }
+    }
+
+    private void useGrant(Grant grant) {
+        if (!issuedGrants.contains(grant) || !usedGrants.add(grant)) {
+            throw new AssertionError("a payload was sent under %s, which is unknown or used".formatted(grant));
         }
     }
 }

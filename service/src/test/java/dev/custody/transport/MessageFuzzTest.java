@@ -1,5 +1,7 @@
 package dev.custody.transport;
 
+import dev.custody.model.Extent;
+import dev.custody.replication.PayloadEncoding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.PeerDirectoryMessage;
@@ -136,7 +138,9 @@ final class MessageFuzzTest {
                         new MirrorMessage.LeaseGrant(new MirrorMessage.LeaseRequest(id, 1, 1)),
                         new ReplicationMessage.PayloadProbe(id, 1, 1, 1),
                         new ReplicationMessage.PayloadEnd(
-                                new ReplicationMessage.PayloadRequest(id, 1, id, 1, 1, TestNode.BULK_FLOW), 1),
+                                new ReplicationMessage.PayloadRequest(id, 1, id, 1, 1, TestNode.BULK_FLOW, false), 1),
+new ReplicationMessage.EncodedPayload(new ReplicationMessage.PayloadRequest(id, 1, id, 1, 1, TestNode.BULK_FLOW, true), 1,
+ new PayloadEncoding(new byte[1], 1, List.of(new Extent(0, 1, false)), 2, List.of(new Extent(1, 2, false)))),
                         new ReplicationMessage.RepairDelay(id, range),
                         new GroupMessage.Call(
                                 id,

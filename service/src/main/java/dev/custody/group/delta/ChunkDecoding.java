@@ -2,35 +2,37 @@ package dev.custody.group.delta;
 
 import dev.custody.mirror.ChunkCodec;
 import dev.custody.mirror.ChunkPayload;
-import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.BlockBatch;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.Layers;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Reads the sources of one compressed chunk, and decodes it off the event loop. */
-final class ChunkDecoding {
+public final class ChunkDecoding {
     private final EventLoop loop;
-    private final DeltaChunk chunk;
-    private final Consumer<DeltaChunk> callback;
+    private final ChunkPayload payload;
+    private final boolean movesToHeap;
+    private final Consumer<Optional<BlockBatch>> callback;
     private BlockBatch base = BlockBatch.EMPTY;
     private BlockBatch referenced = BlockBatch.EMPTY;
     private int pendingReadCount = 2;
 
-    /** {@code callback} receives {@code chunk} itself if that cannot be decoded. */
-    ChunkDecoding(EventLoop loop, DeltaChunk chunk, Consumer<DeltaChunk> callback) {
+    /** {@code callback} receives no blocks if {@code payload} cannot be decoded. Only bulk data stays in a pooled buffer. */
+    public ChunkDecoding(EventLoop loop, ChunkPayload payload, boolean isBulk, Consumer<Optional<BlockBatch>> callback) {
+        this.movesToHeap = !isBulk;
         this.loop = loop;
-        this.chunk = chunk;
+        this.payload = payload;
         this.callback = callback;
     }
 
     /** Starts both reads now, because the layers may not stay retained. */
-    void readSources(Layers layers, long baseLayerId, long stagingLayerId) {
-        SourceReads.readOrOmit(layers, baseLayerId, chunk.payload().baseExtents(), blocks -> {
+    public void readSources(Layers layers, long baseLayerId, long stagingLayerId) {
+        SourceReads.readOrOmit(layers, baseLayerId, payload.baseExtents(), blocks -> {
             base = blocks;
             completeRead();
         });
-        SourceReads.readOrOmit(layers, stagingLayerId, chunk.payload().referencedExtents(), blocks -> {
+        SourceReads.readOrOmit(layers, stagingLayerId, payload.referencedExtents(), blocks -> {
             referenced = blocks;
             completeRead();
         });
@@ -38,21 +40,17 @@ final class ChunkDecoding {
 
     private void completeRead() {
         if (--pendingReadCount == 0) {
-            loop.runInBackground(this::decodeChunk, callback);
+            loop.runInBackground(this::decodeBlocks, callback);
         }
     }
 
-    private DeltaChunk decodeChunk() {
-        BlockBatch blocks = ChunkCodec.decodeBlocks(chunk.payload(), base, referenced);
+    private Optional<BlockBatch> decodeBlocks() {
+        BlockBatch blocks = ChunkCodec.decodeBlocks(payload, base, referenced);
         base.releaseData();
         referenced.releaseData();
-        if (blocks == null) {
-            return chunk;
-        }
-        if (chunk.getDetachedBlocks() == null) {
-            // The result takes the form in which the chunk would have arrived uncompressed.
+        if (blocks != null && movesToHeap) {
             blocks.moveToHeap();
         }
-        return chunk.withPayload(ChunkPayload.createUncompressed(blocks));
+        return Optional.ofNullable(blocks);
     }
 }

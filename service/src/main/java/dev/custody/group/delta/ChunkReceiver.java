@@ -1,5 +1,6 @@
 package dev.custody.group.delta;
 
+import dev.custody.replication.PayloadEncoding;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.Delta;
@@ -218,7 +219,9 @@ final class ChunkReceiver {
                 && blocks.getByteCount() <= transfers.getMaxInlineBytes()) {
             logChunk(unlogged);
         } else {
-            var payload = new Payload(blocks, chunk.bypassesLog(), chunk.creditClass(), chunk.sharing());
+            PayloadEncoding encoding =
+                    chunk.payload().toEncoding(target.findBaseLayerId(delta), target.findStagingLayerId(delta));
+            var payload = new Payload(blocks, chunk.bypassesLog(), chunk.creditClass(), chunk.sharing(), encoding);
             context.getLog().replicatePayload(payload, () -> {
                 logChunk(unlogged);
                 stageChunks();

@@ -1,5 +1,7 @@
 package dev.custody.group.delta;
 
+import dev.custody.model.BlockBatch;
+import java.util.Optional;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.Layers;
@@ -47,7 +49,10 @@ public final class ChunkSequencer {
             callback.accept(result);
         });
         if (chunk.payload().isCompressed()) {
-            new ChunkDecoding(loop, chunk, deliver).readSources(layers, baseLayerId, stagingLayerId);
+            Consumer<Optional<BlockBatch>> onDecoded = blocks -> deliver.accept(
+                    blocks.map(chunk.payload()::withBlocks).map(chunk::withPayload).orElse(chunk));
+            new ChunkDecoding(loop, chunk.payload(), chunk.bypassesLog(), onDecoded)
+                    .readSources(layers, baseLayerId, stagingLayerId);
         } else {
             deliver.accept(chunk);
         }

@@ -26,6 +26,11 @@ public final class IntakeCredit {
     /** An idle path always gets two grants: the first measures its delay, and the second its rate. */
     private static final int MIN_GRANT_COUNT = 2;
 
+    /** The next payload may be incompressible, and then exceeds its share of the window by this factor. */
+    private static final int MAX_COMPRESSION_RATIO = 8;
+
+    private static final int REQUESTS_PER_SAMPLE = 4;
+
     private static final long MAX_SAMPLE_AGE_MILLIS = 3_000;
     private static final long LINK_RATE_INTERVAL_MILLIS = 200;
 
@@ -40,24 +45,48 @@ public final class IntakeCredit {
     private final Map<String, Path> outboundPaths = new HashMap<>();
     private final LinkedHashMap<Flow, Long> chunkMillisByMirrorFlow = new LinkedHashMap<>();
     private final RateEstimator linkArrivals = new RateEstimator(LINK_RATE_INTERVAL_MILLIS);
+    private final boolean assumesLimitedNetwork;
 
-    /** {@code onGranted} runs in a later task of {@code loop}, unless the credit has been released by then. */
+    public IntakeCredit() {
+        this(false);
+    }
+
+    /** {@code assumesLimitedNetwork} is for a simulation, whose few blocks never fill a window. */
+    public IntakeCredit(boolean assumesLimitedNetwork) {
+        this.assumesLimitedNetwork = assumesLimitedNetwork;
+    }
+
+    /**
+     * {@code onGranted} runs in a later task of {@code loop}, unless the credit has been released by then.
+     *
+     * @param byteCount what crosses the network
+     * @param decodedBytes what that takes in memory until it is stored
+     */
     public synchronized Credit requestCredit(
-            EventLoop loop, String sourceName, Flow flow, int byteCount, Runnable onGranted) {
-        return getInboundPath(sourceName)
-                .addWaiter(new Credit(loop, getInboundPath(sourceName), flow, byteCount, onGranted));
+            EventLoop loop, String sourceName, Flow flow, int byteCount, int decodedBytes, Runnable onGranted) {
+        Path path = getInboundPath(sourceName);
+        return path.addWaiter(new Credit(loop, path, flow, byteCount, decodedBytes - byteCount, onGranted));
+    }
+
+    /** Returns whether {@code byteCount} would wait for the window of {@code sourceName}, or exceed it, while the disk keeps up. */
+    public synchronized boolean isNetworkLimited(String sourceName, int byteCount) {
+        Path path = getInboundPath(sourceName);
+        boolean isWindowFull = !path.waiters.isEmpty() || path.inFlightBytes + byteCount > path.windowBytes;
+        // The encoding of a small chunk can have a few hundred bytes, and its delivery would prove no larger window.
+        boolean isSample = byteCount < 2 * MIN_PAYLOAD_BYTES && path.requestCount % REQUESTS_PER_SAMPLE == 0;
+        return assumesLimitedNetwork || (isWindowFull && !isSample && path.unstoredBytes < MAX_UNSTORED_BYTES / 2);
     }
 
     /** Applies the same window to what this node sends for a catch-up. The credit is for at most {@code maxBytes}. */
     public synchronized Credit requestSendCredit(
             EventLoop loop, String destinationName, Flow flow, int maxBytes, Runnable onGranted) {
         Path path = outboundPaths.computeIfAbsent(destinationName, _ -> new Path());
-        return path.addWaiter(new Credit(loop, path, flow, Math.min(maxBytes, path.getMaxPayloadBytes()), onGranted));
+        return path.addWaiter(new Credit(loop, path, flow, Math.min(maxBytes, path.getMaxPayloadBytes(1)), 0, onGranted));
     }
 
-    /** Returns the size of which two payloads fit in the window of {@code sourceName}. */
-    public synchronized int getMaxPayloadBytes(String sourceName) {
-        return getInboundPath(sourceName).getMaxPayloadBytes();
+    /** Returns the decoded size of which two payloads fit in the window of {@code sourceName}, at {@code compressionRatio}. */
+    public synchronized int getMaxPayloadBytes(String sourceName, double compressionRatio) {
+        return getInboundPath(sourceName).getMaxPayloadBytes(Math.min(compressionRatio, MAX_COMPRESSION_RATIO));
     }
 
     /** Returns the credit for the transfer of {@code flow} from the peer region, of which a chunk has just arrived. */
@@ -99,17 +128,19 @@ public final class IntakeCredit {
         long lastLatencyMillis;
         long lastArrivalMillis = Long.MIN_VALUE;
         long grantCountSinceIdle;
+        long requestCount;
 
         /** The window that the fastest recent payload has proven alone, and when that arrived. */
         long provenBytes;
 
         long provenMillis;
 
-        int getMaxPayloadBytes() {
-            return (int) Math.max(MIN_PAYLOAD_BYTES, windowBytes / MIN_GRANT_COUNT);
+        int getMaxPayloadBytes(double compressionRatio) {
+            return (int) Math.max(MIN_PAYLOAD_BYTES, (double) windowBytes * compressionRatio / MIN_GRANT_COUNT);
         }
 
         Credit addWaiter(Credit credit) {
+            requestCount++;
             waiters.addItem(credit.flow, credit);
             grantWaiters();
             return credit;
@@ -121,7 +152,7 @@ public final class IntakeCredit {
             }
             for (Credit head = waiters.peekHead(); head != null && hasRoom(head); head = waiters.peekHead()) {
                 inFlightBytes += head.byteCount;
-                unstoredBytes += head.byteCount;
+                unstoredBytes += head.byteCount + head.expansionBytes;
                 grantCountSinceIdle++;
                 waiters.removeHead(head.byteCount).markGranted();
             }
@@ -175,12 +206,14 @@ public final class IntakeCredit {
         private final Flow flow;
 
         private final Runnable onGranted;
+        private final int expansionBytes;
         private int byteCount;
         private State state = State.WAITING;
         private long inFlightBytesAtGrant;
         private long grantMillis;
 
-        private Credit(EventLoop loop, Path path, Flow flow, int byteCount, Runnable onGranted) {
+        private Credit(EventLoop loop, Path path, Flow flow, int byteCount, int expansionBytes, Runnable onGranted) {
+            this.expansionBytes = expansionBytes;
             this.loop = loop;
             this.path = path;
             this.flow = flow;
@@ -223,7 +256,7 @@ public final class IntakeCredit {
                     path.waiters.removeItem(flow, this);
                 } else if (state != State.RELEASED) {
                     path.inFlightBytes -= state == State.GRANTED ? byteCount : 0;
-                    path.unstoredBytes -= byteCount;
+                    path.unstoredBytes -= byteCount + expansionBytes;
                 }
                 state = State.RELEASED;
                 path.grantWaiters();

@@ -90,14 +90,14 @@ final class IntakeCreditTest {
 
         for (int step = 0; step < 100; step++) {
             scheduler.runFor(Duration.ofMillis(step == 0 ? 2_000 : 100));
-            assertThat(intake.getMaxPayloadBytes("n1")).isGreaterThan(4 * PAYLOAD_BYTES);
+            assertThat(intake.getMaxPayloadBytes("n1", 1)).isGreaterThan(4 * PAYLOAD_BYTES);
         }
     }
 
     @Test
     void servesOneSourceWhileAnotherIsSilent() {
         for (int index = 0; index < 100; index++) {
-            intake.requestCredit(loop, "n2", RESYNC, PAYLOAD_BYTES, () -> {});
+            intake.requestCredit(loop, "n2", RESYNC, PAYLOAD_BYTES, PAYLOAD_BYTES, () -> {});
         }
         startFlow("n1", RESYNC);
 
@@ -112,7 +112,7 @@ final class IntakeCreditTest {
         List<Integer> grantedIndexes = new ArrayList<>();
         for (int count = 0; count < 100; count++) {
             int index = count;
-            credits.add(intake.requestCredit(loop, "n1", RESYNC, 1 << 20, () -> {
+            credits.add(intake.requestCredit(loop, "n1", RESYNC, 1 << 20, 1 << 20, () -> {
                 grantedIndexes.add(index);
                 credits.get(index).recordArrival();
             }));
@@ -128,7 +128,7 @@ final class IntakeCreditTest {
     /** The network takes 1 ms, and a loop adds up to 200 ms to four payloads of five. */
     private void fetchThroughBusyLoop() {
         var credit = new IntakeCredit.Credit[1];
-        credit[0] = intake.requestCredit(loop, "n1", RESYNC, PAYLOAD_BYTES, () -> {
+        credit[0] = intake.requestCredit(loop, "n1", RESYNC, PAYLOAD_BYTES, PAYLOAD_BYTES, () -> {
             int loopMillis = Math.max(0, scheduler.getRandom().nextInt(-50, 200));
             scheduler.schedule(Duration.ofMillis(1 + loopMillis), () -> {
                 credit[0].recordArrival();
@@ -146,7 +146,7 @@ final class IntakeCreditTest {
 
     private void fetchPayloads(String sourceName, Flow flow) {
         var credit = new IntakeCredit.Credit[1];
-        credit[0] = intake.requestCredit(loop, sourceName, flow, PAYLOAD_BYTES, () -> {
+        credit[0] = intake.requestCredit(loop, sourceName, flow, PAYLOAD_BYTES, PAYLOAD_BYTES, () -> {
             maxQueueMicros = Math.max(maxQueueMicros, busyUntilMicros - scheduler.getTimeMicros());
             busyUntilMicros = Math.max(busyUntilMicros, scheduler.getTimeMicros())
                     + PAYLOAD_BYTES * 1_000_000L / BYTES_PER_SECOND;
