@@ -91,9 +91,6 @@ Link bytes of `bench delta` at 200 Mb/s and 80 ms, one verified run each, agains
 A delta that fits in one window gains nothing, and that can be 160 MB on a fast link. A chunk is still charged an eighth of its size, so
 where `link_rate` is the limit, references save more bytes than time.
 
-## Not built: replicas that decode for themselves
+## Inside the standby
 
-The primary would pass on the encoding, and each follower would decode it and store the result before it confirms the payload. All in-sync replicas hold the
-base. A follower that has not yet applied the referenced chunks, or whose decoding fails, and any joiner, would fetch the decoded payload.
-For PostgreSQL, the primary would send 0.47 bytes for each changed byte in place of 2. The price is three times the base reads and decoding: about 1.3 CPU-s
-per GB more for the decoding alone (extrapolated). It pays only where a node's network is the limit, which one machine cannot show.
+Followers can [decode a chunk themselves](encoded-payloads.md).
