@@ -20,6 +20,46 @@ event loops delayed most by 30 to 130 ms. Chunks are half of that window, so the
 The first two took the storm from 20.0 to 15.3 s, and from 128 to 95 CPU-s. The last two took a PostgreSQL storm of 1.8 GB from 11.0 to 8.1 s, and from 149 to 127 CPU-s.
 Those are single runs on a shared machine, at load averages of 40 to 110.
 
+## Together, on a quiet machine
+
+5575e578 and the fix ran alternately on 32 vCPUs, with seeds 51 to 53 and without [encoded payloads](encoded-payloads.md). The slow-node cases had 8 vCPUs each, beside
+three other storms. The fix's build also had an hour of other changes. Every run was verified, except the one marked, which a timeout ended before it reported its verification. Its time is that of the phase.
+
+| Case | Figure | Before | After |
+|---|---|---|---|
+| `slow_node` | Last group, s | 23.0, 23.9, 24.4 | 20.9 (marked), 15.3, 14.8 |
+| | Losing region's CPU-s | 104, 105, 112 | 73, 69 |
+| `slow_node_without_branches` | Last group, s | 19.5, 21.9, 20.5 | 17.3, 15.1, 16.5 |
+| | Losing region's CPU-s | 86, 95, 91 | 77, 65, 65 |
+| `postgres_2gbit` | Last group, s | 9.2, 7.2, 7.4 | 6.7, 5.6, 6.4 |
+| | CPU-s, losing; surviving | 175, 117, 125; 88, 86, 86 | 106, 101, 103; 83, 76, 78 |
+| | Of the first, background threads | 87, 28, 29 | 24, 23, 23 |
+
+**Over half of the regression is gone, but not all:** 0.3.0 took 11 to 13 s in an earlier session. Until a fast payload proves a window, chunks are still small, and each
+costs an offer, a request, two answers and a second sync on each follower.
+
+**The 87 CPU-s of background threads are not the code's.** They appear only in a machine's first storm, as did 68 for 0.3.0. The first use of
+tmpfs pages in a new virtual machine is the likely cause. Discard a machine's first run.
+
+## Distance to the roofline
+
+`postgres_2gbit` takes 0.35 to 0.42 of the link limit, for a target of 0.3, and 45 CPU-s/GB. The codec's roofline is 1.7, and that of the bulk path 3.5.
+
+| Part | CPU-s/GB | What a profile of 1.8 GB shows |
+|---|---|---|
+| Shard loops of both regions | 14 | Flat, in cold code: messages, commands, and the reports and stand-downs of 600 groups. No work on extents stands out |
+| Background threads | 12 | Three writes to tmpfs are 4, and the codec with its reads 5 |
+| Bulk loops | 4 in the losing region | TLS and copies |
+| The rest | 15 | Mostly the compilers of six new JVMs |
+
+The encoded bytes alone need 4.0 s of the link, which is nearly idle during the stand-down's 2 s, because branches pause. So 4.8 s needs branches that continue, or
+a much cheaper stand-down. Neither was tried.
+
+A lone group of 3 GB reached its rate after 1.5 s of slow start. On the loaded machine that rate was 450 MB/s, which would fit `SendWindow`'s 56 MiB and a commit latency of
+125 ms; a larger window was not measured. The source has also read its chunks into the heap since 34197c72, in place of pooled buffers.
+
+## In the simulator
+
 The larger window exposed two faults at 32 kb/s in the simulator. Replies to the repeated requests of 25 queued payloads filled the path, and one source's payload
 timed out while another's arrived. Repetitions now back off, and any arrival counts as progress.
 

@@ -18,6 +18,18 @@ The third needs no setting and no new measurement. A slow decoder or disk emptie
 A follower does not wait until it has applied the chunks to which an encoding refers. Those were committed a round trip of the link earlier, and a
 failed decoding only costs a second fetch. The encoding's checksums decide, as they do on the primary.
 
+## Measured
+
+`slow_node_postgres` has 700 MB, and one losing node at 400 Mb/s, which needs 14 s for the blocks. Both ways ran at once in one build, on 8 vCPUs each, and were verified.
+
+| Followers fetch | Last group, s | Stand-down, s | Losing region's CPU-s |
+|---|---|---|---|
+| Always the blocks, in a chain | 17.2, 14.4, 13.3 | 3.1, 2.6, 2.6 | 72, 55, 50 |
+| Either (chosen) | 13.0, 9.2, 11.1 | 6.4, 3.4, 3.3 | 58, 47, 52 |
+
+The encodings alone need 3.5 s of that node, so the cores are the limit now. **The stand-down is slower,** probably because more branch data moves beside it.
+Always fetching the encoding was not timed, and neither was the choice on a fast network or a cold disk.
+
 ## What failed
 
 - **Chunks of half the window, as for blocks.** An encoding of 4 KiB proves a quarter of the window that its blocks would, so chunks stayed at

@@ -48,7 +48,7 @@ The fairness row finished in all six runs, with 4 s a step, a deferred mirror an
 
 With idle cores, payloads before references nearly halved the stand-down, doubled the mean group's time, and left the last group about the same.
 The regression on 8 vCPUs was not traced to a commit. In the database storm the losing region's background threads took 87 CPU-s, against 23 on 21381f2c
-and 68 on 0.3.0. Folds during the storm (456aba55) are a guess; no profile was taken.
+and 68 on 0.3.0. Folds during the storm (456aba55) are a guess; no profile was taken. [The causes](chunk-size-collapse.md) were found later.
 
 ## The baseline and 041cfff3
 

@@ -25,7 +25,8 @@ declare -A options_by_case=(
   [one_group]="$one_group --survivor-bytes 5GB --link-rate 10gbit"
   [slow_node]="$slow_node 800mbit"
   [slow_node_without_branches]="$slow_node 800mbit --no-split-mirroring"
-  [slow_node_postgres]="$groups --data postgres --survivor-bytes 1GB --link-rate 2gbit --slow-node-rate 400mbit"
+  [slow_node_postgres]="--groups 100 --disks-per-group 1 --loser-bytes 10MB --data postgres --survivor-bytes 700MB --link-rate 2gbit
+    --slow-node-rate 400mbit"
   [slower_node]="$slow_node 270mbit"
 )
 

@@ -1,13 +1,8 @@
 package dev.custody.group;
 
-import dev.custody.group.delta.ChunkDecoding;
-import dev.custody.mirror.ChunkPayload;
-import dev.custody.replication.PayloadEncoding;
-import dev.custody.model.BlockBatch;
-import java.util.function.Consumer;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.group.delta.ChunkDecoding;
 import dev.custody.group.peer.ArrivalTimes;
 import dev.custody.group.peer.WriteTimes;
 import dev.custody.group.primary.PrimaryContext;
@@ -19,9 +14,12 @@ import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StateCompression;
 import dev.custody.group.state.StateSize;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.ChunkPayload;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
+import dev.custody.model.BlockBatch;
 import dev.custody.model.Placement;
+import dev.custody.replication.PayloadEncoding;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.replication.StateMachine;
 import dev.custody.runtime.Failpoint;
@@ -32,8 +30,10 @@ import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a group: applies committed entries to its state and layers, and hosts the primary when it is one. */

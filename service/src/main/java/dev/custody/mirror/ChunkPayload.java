@@ -1,9 +1,9 @@
 package dev.custody.mirror;
 
-import dev.custody.replication.PayloadEncoding;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.model.Wire;
+import dev.custody.replication.PayloadEncoding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.custody.replication;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Optional;
+
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicationMessage.PayloadAck;
@@ -14,6 +14,7 @@ import dev.custody.storage.GroupLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -142,7 +143,10 @@ final class PayloadFetcher {
     }
 
     private void startFetch(PayloadOffer offer) {
-        startFetch(offer, offer.encodedByteCount() > 0 && context.intake().isNetworkLimited(primaryNode.name(), offer.byteCount()));
+        startFetch(
+                offer,
+                offer.encodedByteCount() > 0
+                        && context.intake().isNetworkLimited(primaryNode.name(), offer.byteCount()));
     }
 
     /** Decoding costs reads and CPU time, so it pays only while the network is the limit (journal/encoded-payloads.md). */
@@ -222,7 +226,13 @@ final class PayloadFetcher {
             long grantId = context.loop().getRandom().nextLong();
             int stripeIndex = offer.isBulk() ? 1 + Math.floorMod(grantId, stripeCount) : 0;
             request = new PayloadRequest(
-                    offer.groupId(), offer.sequence(), offer.payloadId(), grantId, stripeIndex, offer.payloadFlow(), isEncoded);
+                    offer.groupId(),
+                    offer.sequence(),
+                    offer.payloadId(),
+                    grantId,
+                    stripeIndex,
+                    offer.payloadFlow(),
+                    isEncoded);
             grantTick = context.getTickCount();
             requestTick = grantTick;
             context.payloadServer().sendRequest(sourceName, request);
@@ -294,7 +304,8 @@ final class PayloadFetcher {
         void sendAck(PayloadAck.@Nullable Status newStatus) {
             if (newStatus != null) {
                 status = newStatus;
-                double ratio = offer.encodedByteCount() == 0 ? 1 : (double) offer.byteCount() / offer.encodedByteCount();
+                double ratio =
+                        offer.encodedByteCount() == 0 ? 1 : (double) offer.byteCount() / offer.encodedByteCount();
                 int maxPayloadBytes = credit == null ? 0 : context.intake().getMaxPayloadBytes(sourceName, ratio);
                 var ack = new PayloadAck(
                         offer.groupId(), offer.term(), offer.sessionId(), offer.sequence(), status, maxPayloadBytes);

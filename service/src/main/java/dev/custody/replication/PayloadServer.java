@@ -1,8 +1,8 @@
 package dev.custody.replication;
 
-import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.model.BlockBatch;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
+import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.replication.ReplicationMessage.PayloadEnd;
 import dev.custody.replication.ReplicationMessage.PayloadRequest;
 import dev.custody.transport.Network;

@@ -1,12 +1,12 @@
 package dev.custody.replication;
 
-import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.CopyAnswer;
 import dev.custody.replication.ReplicationMessage.CopyQuery;
+import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.replication.ReplicationMessage.ExtentReply;
 import dev.custody.replication.ReplicationMessage.ExtentRequest;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;

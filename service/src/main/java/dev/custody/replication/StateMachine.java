@@ -1,12 +1,12 @@
 package dev.custody.replication;
 
 import dev.custody.model.BlockBatch;
-import java.util.function.Consumer;
-import java.util.Optional;
 import dev.custody.runtime.flow.TrafficClass;
 import dev.custody.storage.Layers;
 import dev.custody.storage.LogEntry;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** The state that a group's log determines, on one replica. */
 public interface StateMachine {

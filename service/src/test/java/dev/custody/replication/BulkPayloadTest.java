@@ -266,7 +266,8 @@ class BulkPayloadTest extends GroupFixture {
         var isReady = new AtomicBoolean();
         getPrimaryLog()
                 .replicatePayload(
-                        new Payload(CheckedStateMachine.createBlocks(1), true, TrafficClass.RECOVERY, null, null), () -> {
+                        new Payload(CheckedStateMachine.createBlocks(1), true, TrafficClass.RECOVERY, null, null),
+                        () -> {
                             assertThat(countBulkFiles()).isEqualTo(3);
                             isReady.set(true);
                         });
@@ -367,7 +368,8 @@ class BulkPayloadTest extends GroupFixture {
         var codec = new WireCodec(List.of(ReplicationMessage.class));
 
         assertThat(List.of(
-                        new BulkPayload(new PayloadRequest(groupId, 1, new UUID(0, 1), 1, 1, Flow.CONTROL, false), 1, blocks),
+                        new BulkPayload(
+                                new PayloadRequest(groupId, 1, new UUID(0, 1), 1, 1, Flow.CONTROL, false), 1, blocks),
                         new ReplicationBatch(1, 0, List.of(), 0, List.of(append), 0, Flow.CONTROL, 0)))
                 .map(codec::encodeMessage)
                 .allSatisfy(body ->

@@ -1,7 +1,7 @@
 package dev.custody.simulation;
 
-import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
+import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.replication.ReplicationMessage.PayloadRequest;
 import dev.custody.transport.Message;
 import java.util.HashSet;

@@ -6,17 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.gateway.ExportName;
 import dev.custody.group.delta.TransferOptions;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.JobAction;
 import dev.custody.replication.PayloadEncoding;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.simulation.NetworkFabric;
-import dev.custody.group.rpc.GroupReply;
-import dev.custody.group.rpc.GroupRequest;
-import java.util.UUID;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -128,7 +128,8 @@ class EncodedPayloadTest {
             int crashCount = encodedCount + random.nextInt(1, 40);
             pair.scheduler.runUntil("chunks are decoded", () -> encodedCount >= crashCount, Site.RECOVERY_TIMEOUT);
             pair.south.region().getNetwork().setFaultProbabilities(0.01, 0.05, 0.05);
-            SimulatedNode node = (deltaIndex == 1 ? pair.north : pair.south).region().chooseNode();
+            SimulatedNode node =
+                    (deltaIndex == 1 ? pair.north : pair.south).region().chooseNode();
             node.crash();
             node.start();
             pair.awaitMirrored();
@@ -203,7 +204,8 @@ class EncodedPayloadTest {
     private byte[] readDigest(Site site, UUID snapshotId, String nodeName) {
         GroupReply.Digest digest = site.awaitReply(
                 GROUP_NAME,
-                new GroupRequest.DigestRange(snapshotId, GroupOracle.DISK_NAMES.getFirst(), 0, content.length, nodeName));
+                new GroupRequest.DigestRange(
+                        snapshotId, GroupOracle.DISK_NAMES.getFirst(), 0, content.length, nodeName));
         assertThat(digest.error()).isNull();
         return digest.sha256();
     }

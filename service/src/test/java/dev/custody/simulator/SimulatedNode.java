@@ -89,7 +89,12 @@ final class SimulatedNode {
         TransferOptions options =
                 transferOptions.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
         var transfers = new TransferScheduler(
-                loop, context.linkNetwork(), flows, new IntakeCredit(assumesSaturatedLink || id.bootId() % 3 == 0), options, EncoderResources.SMALL);
+                loop,
+                context.linkNetwork(),
+                flows,
+                new IntakeCredit(assumesSaturatedLink || id.bootId() % 3 == 0),
+                options,
+                EncoderResources.SMALL);
         var store = new BackloggedStore(DiskShardStore.open(loop, volume, storageOptions));
         Shard shard = new Shard(context, store, transfers, new NodeBranchLoad());
         loop.execute(shard::start);

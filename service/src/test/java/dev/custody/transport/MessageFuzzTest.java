@@ -1,7 +1,5 @@
 package dev.custody.transport;
 
-import dev.custody.model.Extent;
-import dev.custody.replication.PayloadEncoding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.PeerDirectoryMessage;
@@ -34,6 +32,7 @@ import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.ServerStatus;
 import dev.custody.node.NodeMessages;
+import dev.custody.replication.PayloadEncoding;
 import dev.custody.replication.ReplicationMessage;
 import dev.custody.servers.DirectiveVersion;
 import dev.custody.servers.ServerMessage;
@@ -139,8 +138,15 @@ final class MessageFuzzTest {
                         new ReplicationMessage.PayloadProbe(id, 1, 1, 1),
                         new ReplicationMessage.PayloadEnd(
                                 new ReplicationMessage.PayloadRequest(id, 1, id, 1, 1, TestNode.BULK_FLOW, false), 1),
-new ReplicationMessage.EncodedPayload(new ReplicationMessage.PayloadRequest(id, 1, id, 1, 1, TestNode.BULK_FLOW, true), 1,
- new PayloadEncoding(new byte[1], 1, List.of(new Extent(0, 1, false)), 2, List.of(new Extent(1, 2, false)))),
+                        new ReplicationMessage.EncodedPayload(
+                                new ReplicationMessage.PayloadRequest(id, 1, id, 1, 1, TestNode.BULK_FLOW, true),
+                                1,
+                                new PayloadEncoding(
+                                        new byte[1],
+                                        1,
+                                        List.of(new Extent(0, 1, false)),
+                                        2,
+                                        List.of(new Extent(1, 2, false)))),
                         new ReplicationMessage.RepairDelay(id, range),
                         new GroupMessage.Call(
                                 id,

@@ -19,7 +19,8 @@ public final class ChunkDecoding {
     private int pendingReadCount = 2;
 
     /** {@code callback} receives no blocks if {@code payload} cannot be decoded. Only bulk data stays in a pooled buffer. */
-    public ChunkDecoding(EventLoop loop, ChunkPayload payload, boolean isBulk, Consumer<Optional<BlockBatch>> callback) {
+    public ChunkDecoding(
+            EventLoop loop, ChunkPayload payload, boolean isBulk, Consumer<Optional<BlockBatch>> callback) {
         this.movesToHeap = !isBulk;
         this.loop = loop;
         this.payload = payload;

@@ -1,6 +1,5 @@
 package dev.custody.group.delta;
 
-import dev.custody.replication.PayloadEncoding;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.Delta;
@@ -12,6 +11,7 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.MirrorMessage.PlainChunkRequest;
 import dev.custody.model.BlockBatch;
 import dev.custody.replication.Payload;
+import dev.custody.replication.PayloadEncoding;
 import dev.custody.replication.ReplicatedLog;
 import dev.custody.runtime.Failpoint;
 import dev.custody.runtime.flow.Flow;

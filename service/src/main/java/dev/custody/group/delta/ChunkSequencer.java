@@ -1,12 +1,12 @@
 package dev.custody.group.delta;
 
-import dev.custody.model.BlockBatch;
-import java.util.Optional;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.BlockBatch;
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.Layers;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +49,9 @@ public final class ChunkSequencer {
             callback.accept(result);
         });
         if (chunk.payload().isCompressed()) {
-            Consumer<Optional<BlockBatch>> onDecoded = blocks -> deliver.accept(
-                    blocks.map(chunk.payload()::withBlocks).map(chunk::withPayload).orElse(chunk));
+            Consumer<Optional<BlockBatch>> onDecoded = blocks -> deliver.accept(blocks.map(chunk.payload()::withBlocks)
+                    .map(chunk::withPayload)
+                    .orElse(chunk));
             new ChunkDecoding(loop, chunk.payload(), chunk.bypassesLog(), onDecoded)
                     .readSources(layers, baseLayerId, stagingLayerId);
         } else {

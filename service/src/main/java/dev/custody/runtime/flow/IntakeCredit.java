@@ -81,7 +81,8 @@ public final class IntakeCredit {
     public synchronized Credit requestSendCredit(
             EventLoop loop, String destinationName, Flow flow, int maxBytes, Runnable onGranted) {
         Path path = outboundPaths.computeIfAbsent(destinationName, _ -> new Path());
-        return path.addWaiter(new Credit(loop, path, flow, Math.min(maxBytes, path.getMaxPayloadBytes(1)), 0, onGranted));
+        return path.addWaiter(
+                new Credit(loop, path, flow, Math.min(maxBytes, path.getMaxPayloadBytes(1)), 0, onGranted));
     }
 
     /** Returns the decoded size of which two payloads fit in the window of {@code sourceName}, at {@code compressionRatio}. */
