@@ -67,3 +67,9 @@ measured at a load average of 52 to 65 on 32 cores. CPU is that of the gateway's
 - A refused TCP connection fails the handshake future too, and was first logged as a TLS failure.
 - In the first run with the JDK provider the primary's process ended during the second 512 MiB write, and the script deleted
   its log. Fifteen more such writes on two new clusters did not repeat it. The cause is unknown.
+
+## The usage limit of a key
+
+A connection between nodes kept one AES-GCM key for its life, and RFC 8446 advises a new one within 2^24.5 full records, which a 10 Gb/s connection sends in 5 minutes.
+Netty's BoringSSL binding has no call for a key update, and ChaCha20, which has no such limit, would give up the processor's AES instructions. So a node closes a connection after sending 350 GiB, and it is
+dialed again. With the limit lowered to 200 MB, 840 MB of serial writes had no error, and three of 3,200 took over 0.12 s, the longest 0.25 s (one run, on a shared machine). NBD connections have no limit, because not every client reconnects.

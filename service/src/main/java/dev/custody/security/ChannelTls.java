@@ -54,10 +54,12 @@ final class ChannelTls implements ChannelSecurity {
     }
 
     private final String portName;
+    private final long maxBytesPerKey;
     private final Supplier<Contexts> contexts;
     private final AtomicLong nextFailureLogNanos = new AtomicLong(System.nanoTime());
 
-    ChannelTls(String portName, Supplier<Contexts> contexts) {
+    ChannelTls(String portName, long maxBytesPerKey, Supplier<Contexts> contexts) {
+        this.maxBytesPerKey = maxBytesPerKey;
         this.portName = portName;
         this.contexts = contexts;
     }
@@ -102,7 +104,10 @@ final class ChannelTls implements ChannelSecurity {
                 logFailure(channel, failure);
             }
         });
-        channel.pipeline().addFirst(new ImmediateClose(handler)).addFirst(handler);
+        channel.pipeline()
+                .addFirst(new KeyUsageLimit(maxBytesPerKey))
+                .addFirst(new ImmediateClose(handler))
+                .addFirst(handler);
     }
 
     /** A refused node redials several times a second, so most failures are omitted. */

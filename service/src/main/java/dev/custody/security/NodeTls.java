@@ -61,15 +61,18 @@ public final class NodeTls {
     }
 
     public ChannelSecurity createRegionSecurity() {
-        return new ChannelTls("node_port", () -> contexts.get().region());
+        return new ChannelTls(
+                "node_port", KeyUsageLimit.MAX_NODE_BYTES, () -> contexts.get().region());
     }
 
     public ChannelSecurity createLinkSecurity() {
-        return new ChannelTls("link_port", () -> contexts.get().link());
+        return new ChannelTls(
+                "link_port", KeyUsageLimit.MAX_NODE_BYTES, () -> contexts.get().link());
     }
 
     public ChannelSecurity createNbdSecurity() {
-        return new ChannelTls("nbd_port", () -> contexts.get().nbd());
+        // Not every client can reconnect.
+        return new ChannelTls("nbd_port", Long.MAX_VALUE, () -> contexts.get().nbd());
     }
 
     /** Presents the node's certificate on {@code socket}, which is connected, and accepts only the witness's. */

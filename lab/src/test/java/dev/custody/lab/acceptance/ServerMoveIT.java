@@ -4,6 +4,7 @@ import static dev.custody.lab.local.LocalCluster.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.cli.Main;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.nbd.NbdClient;
@@ -42,6 +43,26 @@ class ServerMoveIT {
         checkHook();
         checkDrain();
         checkNewDriver();
+        checkRemovalAndMove();
+    }
+
+    private void checkRemovalAndMove() throws Exception {
+        Path remaining = cluster.writeGroupFile(
+                "groups: [{name: orders, servers: [{name: other, disks: [{name: other, size: 1MiB}]}]}]");
+        JsonNode removal = cluster.runCustodyJson(
+                        "group", "apply", "-f", remaining.toString(), "--remove-disks", "--yes")
+                .requiredAt("/results/0");
+        assertThat(removal.findValuesAsText("kind")).containsExactly("remove_disk", "remove_disk", "stop_server");
+        assertThat(cluster.getLocalCluster().listManagedServers(NORTH))
+                .noneMatch(process -> process.groupName().equals("orders"));
+
+        Path moved = cluster.writeGroupFile(
+                "groups: [{name: moved, active_region: north, servers: [{name: db, disks: [{name: data, size: 1MiB, from: 'backup:%s/data'}]}]}]"
+                        .formatted(removal.required("backup_id").asText()));
+        cluster.runCustody("group", "apply", "-f", moved.toString()).assertSuccess();
+        try (NbdClient disk = cluster.connectExport(NORTH, "moved/data")) {
+            assertThat(disk.read(0, DATA.length)).isEqualTo(DATA);
+        }
     }
 
     private void checkHook() throws Exception {
