@@ -25,6 +25,9 @@ The witness's settings have a version that travels with it, which prevents takeo
 A standby also needs a recent answer that no lease has followed the revocation. The model does not need that. Without it, a group with a long period would
 take over on an old revocation from a region that has long been back at the witness. Its price: a `hold` group of such a region stays held until the link returns.
 
+At first only a standby logged these terms. A region that had always been active then had none, and a cut just after a planned failover held the target's writes,
+in 1 of 60 to 5 of 7 groups. An active region now logs them too, once its peer is a standby at its epoch.
+
 ## Leases from the standby
 
 | Option | Verdict |

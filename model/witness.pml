@@ -13,7 +13,7 @@
 #define STORE_BEFORE_USE 6         /* A revocation counts only once the boot that issued it has seen it stored. */
 #define AWAIT_WAIVER 7             /* After a revocation, north needs the standby's logged waiver, not only its state. */
 #define OBEY_WAIVER 8              /* The standby never uses a revocation that it has waived. */
-#define WAIVE_AS_STANDBY 9         /* Only a standby waives. */
+#define WAIVE_AS_STANDBY 9         /* A region does not waive while its takeover has a peer that is active. */
 #define AWAIT_STANDBY_LEASE 10     /* A takeover waits for the standby's own lease to expire. */
 #define GRANT_AS_STANDBY 11        /* Only a standby grants a lease. */
 #define CONFIRM_TERM 12            /* ... and only under a confirmed term. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumedTerm the term in which the sender last resumed from its disks, with no replica running; 0 if it never has
  * @param resumedIndex the end of the log on those disks
  * @param checkedPeerTerm the receiver's {@code resumedTerm} that the sender has checked for a rollback
- * @param witnessTerms what the sender has logged as a standby; absent in data of releases before 0.4.0
+ * @param witnessTerms what the sender has logged; absent in data of releases before 0.4.0
  * @param checkedSettingsVersion that of the receiver's terms which the sender has logged
  */
 public record PeerRecord(

@@ -4,7 +4,7 @@ import dev.custody.model.Stored;
 import dev.custody.model.Wire;
 
 /**
- * What a region has promised, as a group's standby, about its automatic takeovers. The peer's leases rest on that promise.
+ * What a region has promised about its future automatic takeovers of a group. The peer's leases rest on that promise.
  *
  * @param settingsVersion it takes over only as these witness settings allow
  * @param waivedRevocation it never uses a revocation up to this number

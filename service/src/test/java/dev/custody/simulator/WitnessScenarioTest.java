@@ -350,6 +350,26 @@ final class WitnessScenarioTest {
         assertThat(sites.northWriter.measureLongestGapMillis(startMillis)).isLessThan(MAX_UNHELD_GAP_MILLIS);
     }
 
+    @Test
+    void targetOfAFailoverUsesTheWitnessBeforeTheSourceHasSeenTheTakeover() {
+        startSites(PERIOD, OnIsolation.HOLD);
+        pair.link.setDropFilter(message -> switch (message) {
+            case MirrorMessage.CustodyQuery query ->
+                query.report().record().custody().epoch() > 1;
+            case MirrorMessage.CustodyAnswer answer ->
+                answer.report().record().custody().epoch() > 1;
+            default -> false;
+        });
+        pair.north.operator().submitJob(JobAction.FAILOVER, true, pair.north.awaitStatus(GROUP_NAME));
+        pair.awaitStatus(pair.south, status -> status.state() == CustodyState.ACTIVE);
+        pair.cutLink();
+        long cutMillis = sites.getTimeMillis();
+        sites.runFor(30);
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.RELEASED);
+        assertThat(sites.southWriter.measureLongestGapMillis(cutMillis)).isLessThan(MAX_UNHELD_GAP_MILLIS);
+    }
+
     private void startSites(Duration period, OnIsolation onIsolation) {
         sites = new WitnessFixture(1, period, onIsolation);
         pair = sites.pair;

@@ -1,6 +1,7 @@
 package dev.custody.group.peer;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.custody.RegionCustody;
 import dev.custody.custody.WitnessTerms;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
@@ -51,9 +52,13 @@ public final class StandbyLease {
         return isRevoked && (grantMillis == null || nowMillis - grantMillis >= Leases.GRANTOR_MILLIS);
     }
 
-    /** While the peer answers, a standby adopts the region's settings and waives every revocation. */
+    /**
+     * While the peer answers, the group adopts the region's settings and waives every revocation. A region that holds custody
+     * does so for a planned failover's target, but only once its peer is standby: until then, the peer may be holding its writes.
+     */
     void advance() {
-        if (!isStandbyInContact()) {
+        RegionCustody custody = context.getProposed().getCustody();
+        if (channel.findReachablePeer() == null || !(custody.current().isStandby() || custody.isFollowedByPeer())) {
             return;
         }
         RegionWitness settings = context.getWitness().getSettings();
