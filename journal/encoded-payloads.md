@@ -34,4 +34,6 @@ Always fetching the encoding was not timed, and neither was the choice on a fast
 
 - **Chunks of half the window, as for blocks.** An encoding of 4 KiB proves a quarter of the window that its blocks would, so chunks stayed at
   [16 KiB](chunk-size-collapse.md). On an overloaded machine, 700 MB took 39 s where plain blocks need 14. The size now counts decoded bytes, and the next run took 8.6 s.
+- **A network that has just become slow still gets one window of blocks,** because the window is that of the fast one. The first simulated test missed this: its
+  follower was one of those that always fetch the encoding, so it also passed without the rule.
 - Edited pages shrink to a few hundred bytes, which prove nothing. Every fourth of the smallest chunks is therefore fetched as blocks.

@@ -45,6 +45,10 @@ class EncodedPayloadTest {
                 .setInboundQueue(
                         pair.listFollowers(pair.south).getFirst().getName(),
                         new NetworkFabric.InboundQueue(bytesPerSecond, false));
+        // Until the follower has measured its slower network, its window has room for the whole delta.
+        pair.scheduler.getRandom().nextBytes(content);
+        writeContent();
+        pair.awaitMirrored();
         pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
         changeBlocks();
         long startMillis = pair.scheduler.getTimeMillis();

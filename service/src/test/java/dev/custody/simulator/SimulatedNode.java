@@ -88,11 +88,14 @@ final class SimulatedNode {
                 new LinkCoordinator(loop, () -> linkBytesPerSecond).attachShard(0, loop, context.regionNetwork());
         TransferOptions options =
                 transferOptions.withSaturatedLinkAssumed(assumesSaturatedLink || id.bootId() % 2 == 0);
+        // Only chunks of the default size fill a window by themselves.
+        boolean assumesLimitedNetwork =
+                transferOptions.equals(TransferOptions.SMALL) && (assumesSaturatedLink || id.bootId() % 3 == 0);
         var transfers = new TransferScheduler(
                 loop,
                 context.linkNetwork(),
                 flows,
-                new IntakeCredit(assumesSaturatedLink || id.bootId() % 3 == 0),
+                new IntakeCredit(assumesLimitedNetwork),
                 options,
                 EncoderResources.SMALL);
         var store = new BackloggedStore(DiskShardStore.open(loop, volume, storageOptions));
