@@ -118,6 +118,22 @@ public record GroupSpec(
                 OnIsolation.CONTINUE);
     }
 
+    public GroupSpec withoutLabels() {
+        return new GroupSpec(
+                name,
+                priority,
+                rpoMillis,
+                rpoPolicy,
+                Map.of(),
+                servers,
+                autoTakeoverMillis,
+                splitMirroring,
+                limits,
+                recoveryPoints,
+                startAfter,
+                onIsolation);
+    }
+
     public GroupSpec withRecoveryPoints(List<PointSchedule> schedules) {
         return new GroupSpec(
                 name,

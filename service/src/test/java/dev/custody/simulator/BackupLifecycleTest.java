@@ -405,6 +405,23 @@ final class BackupLifecycleTest {
         }
     }
 
+    @Test
+    void restoresLabelsOnlyUnderTheOriginalName() {
+        var pair = new PairFixture();
+        BackupFixture.applySpec(
+                pair.north, replaceLabels(pair.north.awaitDetail(GROUP_NAME).spec(), "prod"));
+        String backupId = BackupFixture.completeJob(pair.north, JobAction.DELETE_GROUP, JobTarget.NONE)
+                .backupId();
+
+        for (String groupName : List.of("copy", GROUP_NAME)) {
+            BackupFixture.completeJob(
+                    pair.north, JobAction.RESTORE_AS_GROUP, new JobTarget(backupId, groupName, false));
+        }
+
+        assertThat(pair.north.awaitStatus("copy").labels()).isEmpty();
+        assertThat(pair.north.awaitStatus(GROUP_NAME).labels()).containsEntry("env", "prod");
+    }
+
     private static GroupSpec replaceLabels(GroupSpec spec, String environment) {
         return new GroupSpec(
                 spec.name(),

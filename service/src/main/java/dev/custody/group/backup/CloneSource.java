@@ -203,7 +203,9 @@ public final class CloneSource {
 
     private GroupRequest.CreateClone createRequest(
             BackupTable.Clone clone, Layout layout, String operator, boolean dryRun, long dataBytes) {
-        GroupSpec source = layout.spec();
+        // A selector that is meant for the original must not select a copy too.
+        boolean keepsLabels = clone.groupName().equals(context.getGroupName()) || Names.isDrillName(clone.groupName());
+        GroupSpec source = keepsLabels ? layout.spec() : layout.spec().withoutLabels();
         List<ServerSpec> servers = source.servers().stream()
                 .map(server -> clone.startServers()
                         ? server
