@@ -232,6 +232,8 @@ final class BackupLifecycleTest {
         assertThat(fixture.south.region().listAuditEvents(GROUP_NAME))
                 .anyMatch(event -> event.action().equals("expire_backup"));
         new ModelDisk(fixture.north, GROUP_NAME, finalStateId, fixture.survivor.copyContent()).checkAll();
+        // The reader's lease would keep the backup too.
+        fixture.skipTime(Duration.ofSeconds(10));
 
         assertThat(completeJob(fixture.north, JobAction.UNHOLD_BACKUP, fixture.selectBackup())
                         .message())
@@ -239,8 +241,7 @@ final class BackupLifecycleTest {
         assertThat(completeJob(fixture.north, JobAction.UNHOLD_BACKUP, finalState)
                         .message())
                 .endsWith("will now be deleted");
-        // The reader above keeps the backup until its lease ends.
-        fixture.skipTime(Duration.ofSeconds(10));
+        fixture.skipTime(Duration.ZERO);
         assertThat(fixture.north.awaitDetail(GROUP_NAME).backups())
                 .extracting(Backup::id)
                 .containsExactly(fixture.backupId);

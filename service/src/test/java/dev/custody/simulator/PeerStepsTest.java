@@ -99,6 +99,14 @@ final class PeerStepsTest {
         }
 
         @Test
+        void namesRestoreInItsCopy() {
+            CommandResult deletion = north.runJob(GROUP_NAME, JobAction.DELETE_BACKUP, false, fixture.selectBackup());
+
+            assertThat(deletion.outcome()).isEqualTo(Outcome.REFUSED);
+            assertThat(deletion.message()).contains(requestId);
+        }
+
+        @Test
         void restoresNothingAfterACancellation() {
             var store = south.region().getJobStore();
             new JobSubmitter(store).cancelJob(store.findJob(requestId));
@@ -110,6 +118,22 @@ final class PeerStepsTest {
         @Test
         void restoresNothingThatThePeerTakesOverDuringTheCopy() {
             north.forceTakeover(GROUP_NAME);
+
+            assertThat(finishCopy().outcome()).isEqualTo(Outcome.REFUSED);
+            checkSurvivorContent();
+        }
+
+        /** The request allows an unreachable peer, but was confirmed before the copy. */
+        @Test
+        void restoresNothingThatThePeerTakesOverDuringACutAfterTheCopy() {
+            pair.link.setDropFilter(MirrorMessage.CustodyAnswer.class::isInstance);
+            pair.awaitStatus(south, _ -> isCopied());
+            pair.cutLink();
+            north.forceTakeover(GROUP_NAME);
+            pair.scheduler.runFor(Duration.ofSeconds(30));
+            checkSurvivorContent();
+
+            pair.link.healPartitions();
 
             assertThat(finishCopy().outcome()).isEqualTo(Outcome.REFUSED);
             checkSurvivorContent();
@@ -140,12 +164,14 @@ final class PeerStepsTest {
 
         private CommandResult finishCopy() {
             pair.link.setDropFilter(_ -> false);
-            pair.awaitStatus(
-                    south,
-                    _ -> south.awaitDetail(GROUP_NAME).backups().stream()
-                            .anyMatch(backup -> backup.id().equals(fixture.backupId)));
+            pair.awaitStatus(south, _ -> isCopied());
             pair.scheduler.runFor(Duration.ofSeconds(5));
             return getResult(south, requestId);
+        }
+
+        private boolean isCopied() {
+            return south.awaitDetail(GROUP_NAME).backups().stream()
+                    .anyMatch(backup -> backup.id().equals(fixture.backupId));
         }
 
         private void checkSurvivorContent() {

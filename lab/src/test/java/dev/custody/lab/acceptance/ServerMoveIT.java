@@ -82,7 +82,21 @@ class ServerMoveIT {
 
                 assertThat(readServer(0).handover().phase()).isEqualTo(Phase.COMPLETED);
                 target.write(0, DATA);
+                checkCompletionFencesAttachedSource(target);
             }
+        }
+    }
+
+    private void checkCompletionFencesAttachedSource(NbdClient source) throws Exception {
+        runHook("north-1", "migrate");
+        try (NbdClient target = connectGateway(0)) {
+            source.write(0, DATA);
+
+            cluster.runCustody("attachment", "handover", "--region", NORTH, "--complete", "orders/db")
+                    .assertSuccess();
+
+            assertThatIOException().isThrownBy(() -> source.write(0, DATA));
+            target.write(0, DATA);
         }
     }
 
