@@ -61,6 +61,19 @@ enough for a buffer only when combined, so its 0.86 of the CPU is what combining
 
 `node.options` is unchanged. The variants' results lie on both sides of the plain build's, and the inlining limits cut a storm's compiler time to a fifth ([storm latency](storm-latency.md)).
 
+## Against 0.3.0
+
+[Performance](../docs/reference/performance.md#nbd) has three alternating runs of a build that also has the second step and the changes to folding. Less remains there than above:
+
+- Sequential writes through the primary have 1.31 times the rate at 0.72 of the CPU.
+- Random writes have 1.18 times the rate, and the same CPU. The flow control that was added since 0.3.0 probably costs what combining saves; the two were not measured apart in one series.
+- Depth 1 takes more CPU than in 0.3.0: 2.5, 2.5 and 2.1 ms against 1.9, 2.1 and 1.7. It runs first, directly after the warm-up, so it may include that one's folds.
+- **Forwarded sequential writes were slower in two runs and equal in the third**, with 14.7, 10.0 and 8.2 ms of CPU per MiB against 8.0, 8.0 and 7.3. So the second step has no measured gain, although it removes five copies.
+  The cause is not known. The row ran last, for 3 s, on code that had not been compiled yet, and a longer log may have been writing new files instead of recycled ones. A profile on tmpfs has 35% in `pwrite` and socket
+  calls, 17% in the JVM's own threads, and no other item above 6%. On a saturated machine, after 6 s of warm-up, the rates were 206 to 241 MB/s against 95 to 193 of 0.3.0, which proves little.
+
+Not measured: Vitastor, eight shards on 32 cores, the stall after a kill, and the fleet row at its full size.
+
 ## What is left
 
 Profiles on a loaded machine are flat now. Shares of the active region's CPU:
