@@ -32,7 +32,7 @@ of the group. Reusing the name therefore needs `--force`, as for a deleted group
 Erasing first would make a server that loses one disk flush into errors, or wait in QEMU's reconnection until it is killed. The existing stop covers
 a whole group. So the primary omits the affected servers from its plan for 15 s after each request, and answers `stopping` until they have gone.
 Nothing is logged until the last request, which repeats the check of the peer. A durable job would finish without its client, but an apply
-is no job, and a removal that happens minutes after its command was interrupted is worse than none.
+is no job, and a removal that happens minutes after its command was interrupted is worse than none. The API at first repeated the request itself for 10 s, and so removed a disk 4 s after Ctrl-C; only the client repeats it now.
 
 ## `from`
 

@@ -35,14 +35,12 @@ import dev.custody.model.SpecEffect;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,11 +50,6 @@ import org.jspecify.annotations.Nullable;
 final class GroupFileApplier {
     /** Covers the election of a new group's first primary. */
     private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(30);
-
-    /** Managed servers that need longer to stop make the client repeat its request. */
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
-
-    private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Region region;
     private final GroupCalls calls;
@@ -282,7 +275,7 @@ final class GroupFileApplier {
                 call.getCaller().name(),
                 call.getFlag("remove_disks"),
                 requireNonNull(groups.get(name)).sources());
-        Map<String, GroupReply.Command> replies = callUntilServersStop(groupNames, createRequest);
+        Map<String, GroupReply.Command> replies = calls.callGroups(groupNames, createRequest, APPLY_TIMEOUT);
         for (String name : groupNames) {
             GroupReply.Command reply = replies.get(name);
             if (reply == null) {
@@ -301,26 +294,6 @@ final class GroupFileApplier {
                                 result.message()));
             }
         }
-    }
-
-    private Map<String, GroupReply.Command> callUntilServersStop(
-            List<String> groupNames, Function<String, GroupRequest<GroupReply.Command>> createRequest) {
-        long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
-        Map<String, GroupReply.Command> replies =
-                new HashMap<>(calls.callGroups(groupNames, createRequest, APPLY_TIMEOUT));
-        while (System.nanoTime() - deadlineNanos < 0) {
-            List<String> stoppingNames = replies.entrySet().stream()
-                    .filter(entry -> entry.getValue().result().outcome() == Outcome.RUNNING)
-                    .map(Map.Entry::getKey)
-                    .toList();
-            if (stoppingNames.isEmpty()) {
-                break;
-            }
-            LockSupport.parkNanos(STOP_POLL_INTERVAL.toNanos());
-            stoppingNames.forEach(replies::remove);
-            replies.putAll(calls.callGroups(stoppingNames, createRequest, APPLY_TIMEOUT));
-        }
-        return replies;
     }
 
     /** The check's effects stay, because they name the servers that have stopped since. */

@@ -727,7 +727,7 @@ components:
       name: remove_disks
       in: query
       description: >-
-        Remove the disks and servers that the file omits, and keep a backup for 24 hours. Repeat the request at once for
+        Remove the disks and servers that the file omits, and keep a backup for 24 hours. Repeat the request every second for
         each group whose change is stopping
       schema: {type: boolean, default: false}
     ForceCreation:

@@ -10,6 +10,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.SpecDifference;
 import dev.custody.model.SpecEffect;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,6 +50,8 @@ public final class GroupApplier {
             this(group, region, outcome, change, reason, message, List.of(), List.of(), null);
         }
     }
+
+    private static final Duration STOP_POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final ClusterClient cluster;
     private final OutageRetrier retrier;
@@ -163,6 +166,9 @@ public final class GroupApplier {
                     .filter(group -> changes.containsKey(group.name())
                             && changes.get(group.name()).change() == Change.STOPPING)
                     .toList();
+            if (!remaining.isEmpty()) {
+                deadline.sleepFor(STOP_POLL_INTERVAL);
+            }
         } while (!remaining.isEmpty() && !deadline.hasExpired());
         return new ApplyResult(region.getRegionName(), false, List.copyOf(changes.values()));
     }

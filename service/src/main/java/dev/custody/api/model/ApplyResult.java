@@ -17,7 +17,7 @@ public record ApplyResult(String region, boolean dryRun, List<GroupChange> resul
         CREATED,
         UPDATED,
         UNCHANGED,
-        /** The managed servers that lose a disk are stopping. They start again unless the request is repeated at once. */
+        /** The managed servers that lose a disk are stopping. They start again unless the request is repeated within 15 s. */
         STOPPING,
         /** The group is the peer region's to change, or another group of the file was refused or failed its check. */
         SKIPPED,
