@@ -18,6 +18,10 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [What `done` means for a release, and whose request an entry is](release-results.md)
 - [The RPO applies unless it is suspended](rpo-suspension.md)
 - [The strict RPO policy](strict-rpo.md)
+- [Recording RPO compliance](rpo-history.md)
+- [Starting groups in order](start-order.md)
+- [The witness](witness.md)
+- [Workflows that finish without their client](workflows-in-jobs.md)
 
 ## Backups
 
@@ -28,6 +32,11 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [One hold record for each backup](hold-records.md)
 - [Lost blocks in backups](lost-blocks.md)
 - [Reading the fork](reading-the-fork.md)
+- [Naming the files that a backup changed](changed-files.md)
+- [Incremental exports and imports](incremental-exports.md)
+- [Freezing servers for a recovery point](quiesced-points.md)
+- [Scheduled recovery points](recovery-points.md)
+- [Removing disks, and creating them from backups](removed-disks.md)
 
 ## Clients and servers
 
@@ -37,6 +46,8 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Stops and kills of servers are in the group's log](logged-server-stops.md)
 - [Server supervision](server-supervision.md)
 - [Writer sessions in the gateway](writer-sessions.md)
+- [The libvirt driver](libvirt-driver.md)
+- [Live migration](live-migration.md)
 
 ## The link and flow control
 
@@ -62,6 +73,11 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Node-to-node transport](transport.md)
 - [Credit for reads and writes](write-credit.md)
 - [Zeroes in estimates](zeroed-ranges.md)
+- [Encoding chunks: segments, references and a budget](chunk-encoding.md)
+- [Why storms were slower on busy cores](chunk-size-collapse.md)
+- [The link coordinator at 100 Gb/s](coordinator-load.md)
+- [Replicas that decode for themselves](encoded-payloads.md)
+- [Payloads before references, under the receiver's credit](payloads-before-references.md)
 
 ## Replication and placement
 
@@ -76,6 +92,11 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Restarting a region without one machine](restart-without-one-machine.md)
 - [Returning nodes and maintenance](returning-nodes.md)
 - [Restarting ZooKeeper members whose disks may be old or empty](zookeeper-restarts.md)
+- [Background work on a node with 94 TB](background-work-at-94-tb.md)
+- [A failing disk, and what remains of one view of health](failure-detection.md)
+- [Repairing a damaged index or checksum page by its range](range-repair.md)
+- [Stopping a region](region-stop.md)
+- [One space ledger for each node](space-ledger.md)
 
 ## Storage and formats
 
@@ -90,6 +111,8 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Two files for the manifest](two-manifest-files.md)
 - [Explicit wire and stored formats](wire-format.md)
 - [The path from the NBD socket to the log](write-path.md)
+- [Folding from the log, and admission by cost](folding-from-the-log.md)
+- [Combined entries and pooled buffers for clients' writes](write-buffers.md)
 
 ## Tests and measurements
 
@@ -111,6 +134,9 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Checking the promises about late writes, releases and request IDs](promise-check.md)
 - [Runs on real machines](real-machines.md)
 - [Storm benchmark](storm-benchmark.md)
+- [Measurements of 0.4.0](performance-0.4.0.md)
+- [Storm data that behaves like a database's changes](storm-data.md)
+- [A write benchmark with TLS, a fleet and disks beyond the log](write-benchmark.md)
 
 ## Interfaces and operation
 
@@ -122,22 +148,7 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Metrics and logs](monitoring.md)
 - [Native libraries and system calls](native-libraries.md)
 - [TLS and credentials](tls.md)
-
-## Further entries
-
-- [Background work on a node with 94 TB](background-work-at-94-tb.md)
-- [Naming the files that a backup changed](changed-files.md)
-- [Encoding chunks: segments, references and a budget](chunk-encoding.md)
-- [The link coordinator at 100 Gb/s](coordinator-load.md)
-- [A failing disk, and what remains of one view of health](failure-detection.md)
-- [Incremental exports and imports](incremental-exports.md)
 - [Tokens that are limited to groups](limited-tokens.md)
-- [Live migration](live-migration.md)
-- [Payloads before references, under the receiver's credit](payloads-before-references.md)
-- [Measurements of 0.4.0](performance-0.4.0.md)
-- [Repairing a damaged index or checksum page by its range](range-repair.md)
-- [Scheduled recovery points](recovery-points.md)
-- [Stopping a region](region-stop.md)
-- [One space ledger for each node](space-ledger.md)
-- [Storm data that behaves like a database's changes](storm-data.md)
+- [Latency by group, capacity and the dashboard](on-call-view.md)
+- [Single sign-on](single-sign-on.md)
 - [Verifying a fleet](verifying-a-fleet.md)
