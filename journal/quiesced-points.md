@@ -19,4 +19,7 @@ Our first design thawed at the end of the script's input, which is immediate whe
 
 A file lock orders two freezes of one server, also across a restart of the node. Without it, the late thaw of one could end the next.
 
+A second reader found that a guest's freeze waits for held writes, and then completes after all ten attempts to thaw it. No freeze now starts while writes are held
+or a migration is pending, and the thaw is repeated for a day. A migration that starts and ends within one freeze remains a documented limit.
+
 Custody does not speak the guest agent's protocol. It would need another device in every machine, and `virsh` already has both commands. No real guest was frozen in a test.

@@ -147,7 +147,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.snapshotPins = new SnapshotPins(context);
         this.audit = new AuditExport(context, shard.context().audit());
         this.stallDetector = new StallDetector(context, mirror.getSender());
-        this.backups = new GroupBackups(context, mirror, servers);
+        this.backups = new GroupBackups(context, mirror, servers, lag);
         this.rateLimiter = new RateLimiter(context);
         this.describer = new GroupDescriber(
                 context,

@@ -1,5 +1,6 @@
 package dev.custody.security;
 
+import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTParser;
 import dev.custody.config.InvalidFileException;
 import java.nio.file.Path;
@@ -54,11 +55,14 @@ public final class AccessTokens {
         if (listed != null || source.get().oidc() == null) {
             return listed;
         }
+        JWT idToken;
         try {
-            return getProvider().verifyCaller(JWTParser.parse(token));
-        } catch (ParseException _) {
+            idToken = JWTParser.parse(token);
+        } catch (ParseException | RuntimeException _) {
+            // The parser throws NullPointerException for a header of "null".
             return null;
         }
+        return getProvider().verifyCaller(idToken);
     }
 
     private @Nullable Caller findListedCaller(String token) {

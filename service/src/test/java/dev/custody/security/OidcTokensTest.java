@@ -93,6 +93,7 @@ class OidcTokensTest {
             assertThatThrownBy(() -> findCaller(token)).hasMessageContaining("not accepted");
         }
         assertThat(findCaller("a.b.c")).isNull();
+        assertThat(findCaller("bnVsbA.e30.eA")).isNull();
     }
 
     @Test

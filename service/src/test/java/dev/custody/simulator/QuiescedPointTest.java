@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.DiskSpec;
@@ -88,6 +89,15 @@ class QuiescedPointTest {
         assertThat(result.message()).contains("server slow", expectedMessage);
         assertThat(listPoints(north)).singleElement().returns(false, Backup::quiesced);
         assertThat(freezes).hasSize(2).allMatch(freeze -> freeze.thawMillis().isDone());
+    }
+
+    @Test
+    void freezesNothingWhileWritesAreHeld() {
+        pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);
+        pair.scheduler.runFor(Duration.ofSeconds(65));
+
+        assertThat(createPoint().message()).contains("its writes are held");
+        assertThat(freezes).isEmpty();
     }
 
     @Test

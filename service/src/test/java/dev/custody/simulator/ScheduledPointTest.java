@@ -70,7 +70,9 @@ class ScheduledPointTest {
         Point clean = fixture.writePoint();
         fixture.skipTime(Duration.ofHours(2));
         // Any group logs its RPO history, so one without a schedule is the reference.
-        assertThat(countIdleEntries(pair)).isEqualTo(countIdleEntries(new PairFixture(1, DISK_BYTES)));
+        var reference = new PairFixture(1, DISK_BYTES);
+        reference.changeClocks(loop -> loop.skipTime(Duration.ofHours(2)));
+        assertThat(countIdleEntries(pair)).isEqualTo(countIdleEntries(reference));
 
         Point encrypted = fixture.writePoint();
         fixture.skipTime(Duration.ofMinutes(58));

@@ -1,6 +1,7 @@
 package dev.custody.group.backup;
 
 import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.peer.LagControl;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.mirror.BackupQuestion;
@@ -17,11 +18,11 @@ public final class GroupBackups {
     private final PointThinning thinning;
     private final PointDescriber describer;
 
-    public GroupBackups(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
+    public GroupBackups(PrimaryContext context, GroupMirror mirror, ServerControl servers, LagControl lag) {
         holds = new BackupHolds(context, mirror);
         deletions = new BackupDeletions(context, mirror);
         expiry = new BackupExpiry(context, mirror);
-        creation = new PointCreation(context, mirror, servers);
+        creation = new PointCreation(context, mirror, servers, lag);
         copies = new PointCopies(context, mirror);
         thinning = new PointThinning(context, mirror, expiry);
         describer = new PointDescriber(context, expiry, creation);

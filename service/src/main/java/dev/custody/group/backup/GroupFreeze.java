@@ -1,12 +1,16 @@
 package dev.custody.group.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.ServerSupervisor;
+import dev.custody.group.state.Handover;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.HandoverStatus;
 import dev.custody.model.ServerSpec;
+import dev.custody.model.WriteRestriction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,15 +47,28 @@ final class GroupFreeze {
         spec = getSpec();
     }
 
-    void startFreeze(ServerControl servers) {
+    void startFreeze(ServerControl servers, WriteRestriction restriction) {
         for (ServerSpec server : spec.servers()) {
-            failuresByServer.put(server.name(), server.driver() == null ? "it has no driver" : "its freeze timed out");
-            if (server.driver() != null) {
+            String obstacle = findObstacle(server, restriction);
+            failuresByServer.put(server.name(), requireNonNullElse(obstacle, "its freeze timed out"));
+            if (obstacle == null) {
                 pendingCount++;
                 thaws.add(servers.freezeServer(server, failure -> recordAnswer(server.name(), failure)));
             }
         }
         context.getLoop().schedule(pendingCount == 0 ? Duration.ZERO : LEASE, this::endFreeze);
+    }
+
+    /** A freeze that waits for held writes could complete after its thaw, and a migration would leave the thaw on the wrong host. */
+    private @Nullable String findObstacle(ServerSpec server, WriteRestriction restriction) {
+        Handover handover = context.getProposed().getHandovers().findHandover(server.name());
+        if (server.driver() == null) {
+            return "it has no driver";
+        }
+        if (restriction != WriteRestriction.NONE && restriction != WriteRestriction.PACED) {
+            return "its writes are held";
+        }
+        return handover != null && handover.hasPhase(HandoverStatus.Phase.PENDING) ? "it is being migrated" : null;
     }
 
     private void recordAnswer(String serverName, @Nullable String failure) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.Refusal;
 import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.peer.LagControl;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.PrimaryContext;
@@ -29,13 +30,15 @@ public final class PointCreation {
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private final ServerControl servers;
+    private final LagControl lag;
 
     /** The wall-clock time at which a limit refused the latest scheduled point; null if that was taken. */
     private @Nullable Long refusalTimeMillis;
 
     private boolean isFreezingForSchedule;
 
-    PointCreation(PrimaryContext context, GroupMirror mirror, ServerControl servers) {
+    PointCreation(PrimaryContext context, GroupMirror mirror, ServerControl servers, LagControl lag) {
+        this.lag = lag;
         this.servers = servers;
         this.context = context;
         this.mirror = mirror;
@@ -54,7 +57,7 @@ public final class PointCreation {
                         logManualPoint(run, target, failure);
                     }
                 })
-                .startFreeze(servers);
+                .startFreeze(servers, lag.computeRestriction());
     }
 
     private boolean isManualPointAllowed(AttemptRun run) {
@@ -138,7 +141,7 @@ public final class PointCreation {
                         logScheduledPoint(failure == null);
                     }
                 })
-                .startFreeze(servers);
+                .startFreeze(servers, lag.computeRestriction());
     }
 
     private boolean isScheduledPointAllowed() {

@@ -26,9 +26,9 @@ if run_command "${freeze_command[@]}"; then
 else
   echo "freeze_command ended with exit code $?"
 fi
-# A failed command may have frozen a part of the server.
-for _ in {1..10}; do
+# A failed command may have frozen a part of the server. A guest whose writes are held answers only after hours.
+while [[ -e freeze.lock ]] && ((SECONDS < 86400)); do
   run_command "${thaw_command[@]}" && exit
-  sleep 1
+  sleep 2
 done
 exit 1
