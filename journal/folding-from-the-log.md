@@ -41,9 +41,35 @@ The random rate **fell**. The earlier version had deferred half of its folds, as
 scattered blocks now get the space of packed runs in the log, and a round takes three checkpoints. For these disks that calculates to 0.55 random writes per block instead of 0.89.
 It gains nothing where the disks are far larger than the log.
 
+### Against 0.3.0
+
+Three alternating runs on such a machine, with checkpoints and segments of a quarter of their size in both builds, and disks of 112 MiB, which the host kept up with. 0.4.0 includes the
+changes to the foreground path. The phases were 10 s sequential, 14 s random and 5 s sequential, the first two after 6 and 8 s of the same load. fio alone wrote 3,645 MB/s or 133,734 random
+blocks a second, once. That gives limits of 304 MB/s for twelve copies, and 26,000 writes a second for six logs and the folds of 70% of the blocks.
+
+| Figure | 0.3.0 | 0.4.0 | Target |
+|---|---|---|---|
+| Sequential, MB/s | 160, 140, 123 | 232, 221, 218 | |
+| Over the limit | 0.53, 0.46, 0.41 | **0.76, 0.73, 0.72** | 0.9 |
+| Bytes per byte | 2.74, 2.64, 2.71 | 1.73, 1.82, 1.67 | 2.1 |
+| Slowest second over the median | 0.79, 0.81, 0.77 | **0.63**, 0.84, 0.73 | 0.7 |
+| Random, a second | 11,682; 9,614; 9,720 | 15,335; 14,450; 14,191 | |
+| Over the limit | 0.45, 0.37, 0.37 | **0.59, 0.55, 0.54** | 0.85 |
+| Bytes per byte | 2.43, 2.50, 2.62 | 1.68, 1.67, 1.66 | 1.9 |
+| Slowest second over the median | 0.80, 0.88, 0.79 | 0.88, 0.86, **0.67** | 0.7 |
+| Sequential afterwards, MB/s | 57, 66, 93 | 181, 165, 143 | |
+| Over the rate before | 0.36, 0.47, 0.76 | 0.78, 0.75, **0.66** | 0.7 |
+| Slowest second over the median | 0.57, 0.66, 0.19 | **0.63, 0.23, 0.21** | 0.7 |
+| Cold 4 KiB reads of 512 MiB at depth 32, thousands a second, median of four | 18.1, 15.0, 16.8 | 43.0, 40.8, 39.3 | |
+| Over fio's, median of three | 0.25, 0.19, 0.26 | **0.59, 0.45**, 0.66 | 0.6 |
+| Cold reads at depth 1; cached at depth 32, thousands a second | 2.7, 2.5, 2.4; 65, 55, 66 | 2.8, 3.0, 2.5; 62, 72, 59 | |
+
+Random writers wait for their log's sync behind six replicas' fold steps, and hardly for admission. The sequential writer after them defers its own folds into the extension,
+so its rate fell within those 5 s, to 130, 44 and 37 MiB/s in the last whole second. The final version was not measured at full size, nor was a storm after a burst of writes.
+
 ### Cold reads
 
-4 KiB at depth 32 from 1 GiB, on the same machine, six runs each: 19,200 to 22,200 a second before, and 39,100 to 48,500 in batches. fio read the base file at 65,000 to 101,000.
+4 KiB at depth 32 from 1 GiB, at full size and without the other changes to the foreground path, six runs each: 19,200 to 22,200 a second before, and 39,100 to 48,500 in batches. fio read the base file at 65,000 to 101,000.
 
 ## Mistakes
 
