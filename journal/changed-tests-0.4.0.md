@@ -124,3 +124,39 @@ No seed, seed count or Spin model changed. No restored test found a bug in the p
 | `EqualChecksumsTest`, `StoreFixture`, `CheckedStateMachine`, `StormModel`, the other fixtures | Interfaces changed, and limits did not |
 | The history checker | It gains faults, clients and promises |
 | The other ported planted bugs | They read as equivalent. All patches applied at efed8549, and none was run |
+
+## Third review: 5575e578 to 38707d82
+
+A model that wrote none of these changes read them. No seed or seed count changed. No restored test found a bug in the product.
+
+### Weaker, and restored in 95c552d8
+
+| Test | What the change had dropped | Basis |
+|---|---|---|
+| `BackupChangeCommandsTest.restoresNothingThatIsTakenOverDuringItsCopy` (217430c0) | The CLI saw a takeover through both regions' APIs. The port kept the link up, so nothing tested that a restore after its copy needs the peer's answer. `PeerStepsTest` now cuts the link | Run: without that rule, only the new case fails |
+| `BackupChangeCommandsTest.namesRestoreInItsCopy` (217430c0) | It had no port. `PeerStepsTest` now tries to delete the backup during the copy | Run: it fails if the copy names no restore |
+| `BackupLifecycleTest.expiresOnlyFinalStateThatIsNotHeld` (217430c0) | The deletion after an unhold could take 10 s. The reader's lease now ends before the unhold, and the deletion must be immediate again | Run: passes |
+| `ServerMoveIT` (202c1bee) | That `--complete` fences an attached source. The hook no longer does so, and no other test ran the option alone | Run: passes |
+
+### Weaker by design
+
+| Test | Change | Basis |
+|---|---|---|
+| The console's case for a cancelled takeover, and `PlanCommandsTest` (217430c0) | Stand-downs are now submitted with the takeovers, so a cancellation or timeout no longer precedes all of them. `PeerStepsTest` refuses one whose takeover is missing. No test cancels a waiting stand-down | Read |
+| The console's case for a reload (217430c0) | Both groups keep north. Other cases apply a mixed plan, but not across a reload | Read |
+| `LogReclaimTest`, scattered burst | Less than half of a burst may reach the base, after none, and the workload is larger. Scattered blocks now fold from the log | Read |
+| `EncodedPayloadTest` (a8f334ed) | The follower first measures its slower network, but is no longer forced to choose the encoding | Read |
+| `AccessControlTest`, `LimitedTokenTest` | The two login routes need no token, and the RPO report is not audited. None changes anything. Only the identity provider records a sign-in | Read |
+
+### As strict, or stricter
+
+| Tests | Reason | Basis |
+|---|---|---|
+| Planted bugs `lost-payload-never-times-out`, `queued-payload-counts-as-lost` | Each removes one condition, and its new case in `BulkPayloadTest` catches it | Run |
+| The other tests that 097c112a restored | They add cases and assertions with unchanged limits. `SyncTrackingStore` only moved its delegation | Read |
+| `LogReclaimTest`, restart | It opens a new fixture. The earlier form passes too | Run |
+| `ScheduledPointTest.logsNothingForAnIdleGroup…` | It compares with a group without a schedule, whose entries `RpoHistoryRecordingTest` limits | Read |
+| `PlanAndFailoverIT`, `JobRoutesTest`, `PlanJobCommandsTest`, `ServerResultsTest` | They follow the new steps. `TAKEOVER_PENDING` moved to `PeerStepsTest` | Read |
+| `NetworkFabric`, `WireCodec`, `PayloadCreditOracle` | Recycled buffers are overwritten, and encodings need a grant too | Read |
+| The history checker, `RandomOperations`, the models | They gain promises and operations. A cut from the witness excuses no broken connection | Read |
+| `AdmissionQueueTest`, `WriteEncoderTest`, `VirtualMachineIT`, the fixtures and the other ported planted bugs | Interfaces changed, and limits did not | Read |
