@@ -6,6 +6,7 @@ import dev.custody.control.ChangeScope;
 import dev.custody.control.Region;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.Addresses;
+import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.NameLists;
 import dev.custody.model.Placement;
@@ -14,6 +15,7 @@ import dev.custody.witness.RegionWitness;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Shows, changes and resets the witness. */
@@ -46,7 +48,13 @@ record WitnessRoutes(Region region, GroupCalls calls, NodeMonitor monitor) {
                     "region %s is not paired; run `custody region pair`".formatted(region.getName()));
         }
         if (change.address() == null) {
-            checkNoGroupHolds();
+            refuseGroups(
+                    WitnessRoutes::mayHold,
+                    "these groups have on_isolation: hold in region %s, or do not answer: %s. Apply on_isolation: continue, and wait until it is mirrored");
+        } else if (change.settingsVersion() > region.getWitness().getSettingsVersion()) {
+            refuseGroups(
+                    WitnessRoutes::needsWitnessLease,
+                    "these groups have on_isolation: hold in region %s, and cannot reach their standby, so a change would hold their writes: %s. Restore the link first");
         }
         if (call.getFlag(DRY_RUN)) {
             applyChange(region.getWitness(), change);
@@ -70,22 +78,33 @@ record WitnessRoutes(Region region, GroupCalls calls, NodeMonitor monitor) {
                         .formatted(change.settingsVersion(), current.getSettingsVersion(), region.getName()));
     }
 
-    private void checkNoGroupHolds() {
+    private void refuseGroups(Predicate<GroupReply.@Nullable Detail> isObstacle, String messageTemplate) {
         List<String> groupNames =
                 region.listPlacements().stream().map(Placement::groupName).toList();
         Map<String, GroupReply.Detail> details = calls.readDetails(groupNames, GroupCalls.COMMAND_TIMEOUT);
-        List<String> holdingNames =
-                groupNames.stream().filter(name -> mayHold(details.get(name))).toList();
+        List<String> holdingNames = groupNames.stream()
+                .filter(name -> isObstacle.test(details.get(name)))
+                .toList();
         if (!holdingNames.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.REFUSED,
-                    "these groups have on_isolation: hold in region %s, or do not answer: %s. Apply on_isolation: continue, and wait until it is mirrored"
-                            .formatted(region.getName(), NameLists.abbreviateNames(holdingNames)));
+                    messageTemplate.formatted(region.getName(), NameLists.abbreviateNames(holdingNames)));
         }
     }
 
     private static boolean mayHold(GroupReply.@Nullable Detail detail) {
         return detail == null || (detail.spec() != null && detail.spec().onIsolation() == GroupSpec.OnIsolation.HOLD);
+    }
+
+    /** A lease of the new witness counts only once the standby has logged the change. */
+    private static boolean needsWitnessLease(GroupReply.@Nullable Detail detail) {
+        GroupReply.Status status = detail == null ? null : detail.status();
+        return status != null
+                && mayHold(detail)
+                && status.state() == CustodyState.ACTIVE
+                && !status.splitBrainRisk()
+                && status.peer() != null
+                && !status.peer().reachable();
     }
 
     private WitnessStatus resetWitness(ApiCall call) {

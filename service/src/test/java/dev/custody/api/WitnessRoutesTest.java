@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.model.CustodyState;
+import dev.custody.model.Protection;
 import dev.custody.model.WitnessStatus;
 import dev.custody.witness.RegionWitness;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,26 @@ class WitnessRoutesTest {
         api.post("/v1/groups/apply", HOLDING_GROUP.replace("'hold'", "'continue'"), ApplyResult.class);
         api.post("/v1/witness", "{'settings_version': 6}", WitnessStatus.class);
         assertThat(api.region.getWitness().address()).isNull();
+    }
+
+    @Test
+    void refusesAChangeThatWouldHoldWritesDuringACut() {
+        api.post("/v1/witness", ADDITION, WitnessStatus.class);
+        api.post("/v1/groups/apply", HOLDING_GROUP, ApplyResult.class);
+        String change = "{'address': 'other:1', 'settings_version': 6}";
+
+        api.region.getGroup("a").peer = describeStandby(false);
+        api.post("/v1/witness", ADDITION, WitnessStatus.class);
+        api.expectError("POST", "/v1/witness", change, ApiError.Code.REFUSED);
+
+        api.region.getGroup("a").peer = describeStandby(true);
+        api.post("/v1/witness", change, WitnessStatus.class);
+        assertThat(api.region.getWitness().address()).isEqualTo("other:1");
+    }
+
+    private static GroupReply.PeerStatus describeStandby(boolean isReachable) {
+        return new GroupReply.PeerStatus(
+                isReachable, CustodyState.STANDBY, 1, new UUID(0, 1), Protection.PROTECTED, false);
     }
 
     @Test
