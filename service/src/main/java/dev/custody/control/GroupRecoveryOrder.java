@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 record GroupRecoveryOrder(
         CuratorFramework curator,
         RegionCaches caches,
-        CopySurveyor surveyor,
+        ReplicaStatusCollector surveyor,
         Set<String> lostNodes,
         boolean acceptDataLoss,
         @Nullable Map<String, String> confirmedRisks,

@@ -50,7 +50,7 @@ final class LoadBalancer {
     private void balanceReplicas() {
         Map<String, List<Placement>> placementsByNode = new HashMap<>();
         round.listUnchanged().stream()
-                .filter(round::isSettled)
+                .filter(round::isIdle)
                 .sorted(Comparator.comparing(Placement::groupId))
                 .forEach(placement -> placement
                         .replicas()
@@ -111,7 +111,7 @@ final class LoadBalancer {
         long newLoad = loads.getPrimaryLoad(reordered.getFirst()) + loads.getCountedWriteRate(placement);
         boolean imbalanced = newLoad * PRIMARY_IMBALANCE_FACTOR
                 < loads.getPrimaryLoad(placement.replicas().getFirst());
-        return imbalanced && round.isSettled(placement)
+        return imbalanced && round.isIdle(placement)
                 ? placement.withReplicas(placement.homeNode(), reordered)
                 : placement;
     }

@@ -108,7 +108,7 @@ final class PlanningRound {
     }
 
     /** Returns whether exactly the group's replicas are in sync, and all are live. */
-    boolean isSettled(Placement placement) {
+    boolean isIdle(Placement placement) {
         return placement.inSync().size() == placement.replicas().size()
                 && placement.replicas().stream().allMatch(name -> placement.hasMember(name) && isLive(name));
     }

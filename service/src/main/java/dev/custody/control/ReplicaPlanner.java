@@ -143,7 +143,7 @@ final class ReplicaPlanner {
     }
 
     private Placement separateRacks(Placement placement) {
-        if (!loads.getRacks().hasSharedRack(placement.replicas()) || !round.isSettled(placement)) {
+        if (!loads.getRacks().hasSharedRack(placement.replicas()) || !round.isIdle(placement)) {
             return placement;
         }
         return replaceReplica(

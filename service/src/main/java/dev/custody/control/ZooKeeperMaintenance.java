@@ -40,7 +40,7 @@ record ZooKeeperMaintenance(
         StorageReportReader reportReader,
         GroupCreator groupCreator,
         EnsembleAccess ensembleAccess,
-        CopySurveyor surveyor,
+        ReplicaStatusCollector surveyor,
         Supplier<@Nullable Integer> checkChange)
         implements Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMaintenance.class);

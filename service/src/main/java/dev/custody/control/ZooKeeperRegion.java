@@ -165,7 +165,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         stopOrder.followCache(caches.stopOrders(), this::getCacheAge, listener);
     }
 
-    public Maintenance createMaintenance(EnsembleAccess ensembleAccess, CopySurveyor surveyor) {
+    public Maintenance createMaintenance(EnsembleAccess ensembleAccess, ReplicaStatusCollector surveyor) {
         return new ZooKeeperMaintenance(
                 curator, caches, reportReader, groupCreator, ensembleAccess, surveyor, () -> null);
     }

@@ -36,7 +36,7 @@ import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.LagControl;
 import dev.custody.group.peer.RpoRecorder;
 import dev.custody.group.peer.WriteTimes;
-import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ServerControl;
@@ -113,7 +113,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     GroupPrimary(PrimaryContext context, WriteTimes writeTimes, RateEstimator resyncDataBytes, ShardServices shard) {
         this.context = context;
         this.shard = shard;
-        var otherGroups = new OtherGroups(context, shard.groups());
+        var crossGroupClient = new CrossGroupClient(context, shard.groups());
         this.uncommittedWrites = new UncommittedWrites(context, shard.store());
         this.reader = new DiskReader(context);
         this.registration = new WriterRegistration(context, reader);
@@ -137,7 +137,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.context().servers().getHooks(),
                 this::requestAdvance);
         this.rpoRecorder = new RpoRecorder(context, mirror);
-        this.startWaiter = new ServerStartWaiter(context, mirror, servers, otherGroups);
+        this.startWaiter = new ServerStartWaiter(context, mirror, servers, crossGroupClient);
         this.commands = new CustodyCommands(context, mirror, servers, shard.branchBudget());
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
         this.failoverSource = new FailoverSource(context, mirror, servers);
@@ -160,18 +160,18 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.transfers(),
                 shard.context().servers(),
                 rateLimiter);
-        this.diskOrigins = new DiskOrigins(context, shard.context().catalog(), otherGroups);
-        this.retainedDisks = new RetainedDisks(context, backups.getDeletions(), otherGroups);
+        this.diskOrigins = new DiskOrigins(context, shard.context().catalog(), crossGroupClient);
+        this.retainedDisks = new RetainedDisks(context, backups.getDeletions(), crossGroupClient);
         this.specs = new SpecChanges(
                 context, mirror, new DiskRemoval(context, servers, backups.getCreation()), diskOrigins, servers);
-        CloneBlocks cloneBlocks = new CloneBlocks(context, otherGroups);
-        this.cloneSource = new CloneSource(context, shard.context().catalog(), otherGroups);
-        this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, otherGroups);
+        CloneBlocks cloneBlocks = new CloneBlocks(context, crossGroupClient);
+        this.cloneSource = new CloneSource(context, shard.context().catalog(), crossGroupClient);
+        this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, crossGroupClient);
 
         this.writeCredits =
                 new WriteCredits(context, lag, rateLimiter, shard.context().regionNetwork(), shard.writeMemory());
         this.writer = new DiskWriter(context, lag, cloneRequests, rateLimiter, writeCredits, uncommittedWrites);
-        this.cloneCompletion = new CloneCompletion(context, cloneBlocks, otherGroups);
+        this.cloneCompletion = new CloneCompletion(context, cloneBlocks, crossGroupClient);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
         this.changes = new GroupChanges(context, mirror, servers, startup, cloneSource, backups, clientCheck);
         this.peerSteps = new PeerSteps(context, mirror, changes);
@@ -412,12 +412,12 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     }
 
     /** Returns whether a new client or server would escape the checks that a restore in place is making. */
-    private boolean isRestoreImminent() {
+    private boolean isRestorePending() {
         return clientCheck.defersAttaches() || changes.isAwaitingPeerForRestore();
     }
 
     private void attachDisk(GroupRequest.Attach request, Consumer<GroupReply> respond, Runnable retryLater) {
-        if (request.backupId() == null && isRestoreImminent()) {
+        if (request.backupId() == null && isRestorePending()) {
             retryLater.run();
             return;
         }
@@ -458,7 +458,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         stallDetector.sampleProgress(nowMillis);
         // A restore in place checks the peer and the clients after its servers have stopped, which must not restart
         // meanwhile.
-        if (!isRestoreImminent() && !mirror.awaitsRollbackCheck()) {
+        if (!isRestorePending() && !mirror.awaitsRollbackCheck()) {
             servers.advance(nowMillis, mirror.isPeerReachable());
         }
         startup.advance();
@@ -483,7 +483,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         if (!isQuiescent()) {
             return PrimaryTicker.Activity.BUSY;
         }
-        return mirror.isSettled() && !divergence.hasScheduledComparison()
+        return mirror.isIdle() && !divergence.hasScheduledComparison()
                 ? PrimaryTicker.Activity.IDLE
                 : PrimaryTicker.Activity.WAITING;
     }

@@ -61,7 +61,7 @@ public final class Shard {
         DeferredTasks deferredTasks = new DeferredTasks(context.loop());
         this.client = new RoutingGroupClient(context.loop(), deferredTasks, context.regionNetwork(), context.catalog());
         var ticker = new PrimaryTicker(context.loop(), deferredTasks, primaries.values());
-        GroupClient groups = context.widenClient().apply(client);
+        GroupClient groups = context.createCrossShardClient().apply(client);
         this.services = new ShardServices(
                 context,
                 store,

@@ -193,8 +193,8 @@ public final class PeerChannel {
     }
 
     /** Returns whether, since {@code timeMillis}, a receipt has arrived or a call has found a replica of the peer silent. */
-    public boolean hasSignOfDelaySince(long timeMillis) {
-        if (!peerReplicaNodes.stream().allMatch(link::isHeardRecently)) {
+    public boolean isPeerDelayedSince(long timeMillis) {
+        if (!peerReplicaNodes.stream().allMatch(link::hasRecentHeartbeat)) {
             lastSignOfDelayMillis = loop.getMonotonicMillis();
         }
         return lastSignOfDelayMillis >= timeMillis;

@@ -1,6 +1,6 @@
 package dev.custody.node;
 
-import dev.custody.control.CopySurveyor;
+import dev.custody.control.ReplicaStatusCollector;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.gateway.Gateway;
@@ -58,7 +58,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a node that runs on the shards' event loops: stores, groups, server supervisors, gateways and sockets. */
-final class DataPlane implements GroupClient, AttachmentLister, CopySurveyor {
+final class DataPlane implements GroupClient, AttachmentLister, ReplicaStatusCollector {
     private record StartedShard(
             GroupClient client, AttachmentLister attachments, ReplicaManager replicas, Gateway gateway) {}
 

@@ -125,7 +125,7 @@ final class Follower implements Role {
     }
 
     @Override
-    public boolean isSettled() {
+    public boolean isIdle() {
         return copyReceiver == null && payloads.isEmpty();
     }
 

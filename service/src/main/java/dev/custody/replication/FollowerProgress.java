@@ -212,8 +212,8 @@ final class FollowerProgress {
         }
     }
 
-    boolean isSettled() {
-        return logSender != null && logSender.isSettled() && finishedCopy == null && !needsCopy();
+    boolean isIdle() {
+        return logSender != null && logSender.isIdle() && finishedCopy == null && !needsCopy();
     }
 
     void close() {

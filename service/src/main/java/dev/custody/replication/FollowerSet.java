@@ -208,14 +208,14 @@ final class FollowerSet {
     }
 
     /** A primary that is not the preferred one is waiting to hand its role over, unless that one is absent. */
-    boolean isSettled() {
+    boolean isIdle() {
         String preferredName = replica.getPlacement().replicas().getFirst();
         return (preferredName.equals(context.localNode().name())
                         || !context.detector().isAvailable(preferredName))
                 && !shortage.isActive()
                 && requestedSuccessorNames.isEmpty()
                 && followers.size() == requiredMembers.size()
-                && followers.values().stream().allMatch(FollowerProgress::isSettled);
+                && followers.values().stream().allMatch(FollowerProgress::isIdle);
     }
 
     void close() {

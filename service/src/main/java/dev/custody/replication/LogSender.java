@@ -142,7 +142,7 @@ final class LogSender {
     }
 
     /** Returns whether the follower is in sync and has acknowledged everything. */
-    boolean isSettled() {
+    boolean isIdle() {
         return streaming
                 && matchIndex == log.getLastIndex()
                 && ackedCommitIndex >= primary.getCommitIndex()
@@ -152,7 +152,7 @@ final class LogSender {
 
     void probeIfIdle() {
         payloads.probeIfIdle();
-        if (!isSettled() && context.getTickCount() - lastSendTick >= PROBE_TICKS) {
+        if (!isIdle() && context.getTickCount() - lastSendTick >= PROBE_TICKS) {
             sendAppend(List.of(), true);
         }
     }

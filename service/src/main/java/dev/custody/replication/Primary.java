@@ -205,13 +205,13 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
-    public boolean isSettled() {
+    public boolean isIdle() {
         return exclusive
                 && copy.getAppliedIndex() == log.getLastIndex()
                 && leaseCallbacks.isEmpty()
                 && confirmationCallbacks.isEmpty()
                 && getPayloads().isEmpty()
-                && followers.isSettled();
+                && followers.isIdle();
     }
 
     @Override

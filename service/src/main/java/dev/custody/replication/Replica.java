@@ -161,7 +161,7 @@ final class Replica {
         } else if (LogComparison.isDue(context, placement)) {
             getComparison().reconcileState();
         }
-        if (isSettled()) {
+        if (isIdle()) {
             context.unsettledReplicas().remove(this);
         } else {
             markUnsettled();
@@ -271,12 +271,12 @@ final class Replica {
         return comparison != null && pendingProposal != null && term < pendingProposal.term();
     }
 
-    private boolean isSettled() {
+    private boolean isIdle() {
         if (guard.isRegistered() && pendingProposal == null && comparison == null) {
             return true;
         }
         return role != null
-                && role.isSettled()
+                && role.isIdle()
                 && pendingProposal == null
                 && !copy.isDamaged()
                 && repairer.isIdle()

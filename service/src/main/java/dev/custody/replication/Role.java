@@ -6,7 +6,7 @@ sealed interface Role permits Primary, Follower {
     void reconcileState();
 
     /** Returns whether time alone gives this role nothing to do, provided that every replica is alive and in sync. */
-    boolean isSettled();
+    boolean isIdle();
 
     /** Ends the role and drops its pending callbacks. */
     void close();

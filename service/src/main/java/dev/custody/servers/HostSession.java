@@ -137,7 +137,7 @@ final class HostSession {
         long nowMillis = loop.getMonotonicMillis();
         long generation = network.getConnectionGeneration(host);
         boolean isAnswered = lastSendMillis != null && lastResponseMillis >= lastSendMillis;
-        long intervalMillis = isSettled() && isAnswered ? REFRESH_INTERVAL_MILLIS : RESEND_INTERVAL_MILLIS;
+        long intervalMillis = isIdle() && isAnswered ? REFRESH_INTERVAL_MILLIS : RESEND_INTERVAL_MILLIS;
         if (lastSendMillis != null && nowMillis - lastSendMillis < intervalMillis && generation == lastSendGeneration) {
             return;
         }
@@ -174,7 +174,7 @@ final class HostSession {
 
     /** Returns whether the next stage must still wait for this host. */
     boolean isPending(Duration responseTimeout) {
-        return !isSettled() && isResponding(responseTimeout);
+        return !isIdle() && isResponding(responseTimeout);
     }
 
     /** Returns whether an instance on this host may still be flushing, which a fence would cut short. */
@@ -217,7 +217,7 @@ final class HostSession {
     /** Returns the servers last reported as running and, until the host has settled, all that it may be starting. */
     List<String> listPossiblyRunningServers() {
         Set<String> names = new TreeSet<>(runningServers);
-        if (!isSettled()) {
+        if (!isIdle()) {
             names.addAll(inheritedServers);
             names.addAll(listAssignedServers());
         }
@@ -249,7 +249,7 @@ final class HostSession {
         return loop.getMonotonicMillis() - lastResponseMillis < responseTimeout.toMillis() && isHostKnown();
     }
 
-    private boolean isSettled() {
+    private boolean isIdle() {
         return report != null && report.settled();
     }
 

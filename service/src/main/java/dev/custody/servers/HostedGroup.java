@@ -152,7 +152,7 @@ final class HostedGroup {
                 .filter(entry -> entry.getValue().hasInstance())
                 .map(Map.Entry::getKey)
                 .toList();
-        boolean settled = primary != null && servers.values().stream().allMatch(HostedServer::isSettled);
+        boolean settled = primary != null && servers.values().stream().allMatch(HostedServer::isIdle);
         String host = network.getLocalNode().name();
         Map<String, UUID> overdueInstanceIds = new TreeMap<>();
         servers.forEach((name, server) -> overdueInstanceIds.compute(name, (_, _) -> server.findOverdueInstanceId()));

@@ -257,7 +257,7 @@ final class HostedServer {
     }
 
     /** Returns whether the next boot-order stage may begin. A server in backoff does not hold it up. */
-    boolean isSettled() {
+    boolean isIdle() {
         if (instance == null) {
             return nextInstanceId == null;
         }

@@ -151,9 +151,9 @@ final class NettyNetwork implements Network {
     }
 
     @Override
-    public boolean isHeardRecently(String nodeName) {
+    public boolean hasRecentHeartbeat(String nodeName) {
         RemoteNode node = remoteNodes.get(nodeName);
-        return isLocal(nodeName) || (node != null && node.isHeardRecently());
+        return isLocal(nodeName) || (node != null && node.hasRecentHeartbeat());
     }
 
     @Override

@@ -59,7 +59,7 @@ public interface Network {
     boolean isReachable(String nodeName);
 
     /** Like {@link #isReachable}, for the last 2 seconds. It gives an early sign of a failure. */
-    default boolean isHeardRecently(String nodeName) {
+    default boolean hasRecentHeartbeat(String nodeName) {
         return isReachable(nodeName);
     }
 

@@ -68,7 +68,7 @@ final class RemoteNode {
         return ticksSinceReceive < Ticks.TIMEOUT;
     }
 
-    boolean isHeardRecently() {
+    boolean hasRecentHeartbeat() {
         return ticksSinceReceive < Ticks.EARLY_TIMEOUT;
     }
 

@@ -72,7 +72,7 @@ final class TestRegion implements Closeable {
         repairDelay = delay;
     }
 
-    Maintenance createMaintenance(ZooKeeperRegion node, CopySurveyor surveyor) {
+    Maintenance createMaintenance(ZooKeeperRegion node, ReplicaStatusCollector surveyor) {
         return node.createMaintenance(new EnsembleAccess(ensemble.getEnsemble(), null), surveyor);
     }
 

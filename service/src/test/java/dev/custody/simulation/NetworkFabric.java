@@ -364,7 +364,7 @@ public final class NetworkFabric {
         }
 
         @Override
-        public boolean isHeardRecently(String nodeName) {
+        public boolean hasRecentHeartbeat(String nodeName) {
             return isHeardWithin(nodeName, EARLY_TIMEOUT_MILLIS);
         }
 

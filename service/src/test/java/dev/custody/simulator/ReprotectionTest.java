@@ -45,7 +45,7 @@ class ReprotectionTest {
         pair.restartRegion(pair.north, _ -> {});
         pair.scheduler.runFor(OBSERVATION_TIME);
         assertThat(readReprotection()).isEqualTo(Reprotection.PEER_UNREACHABLE);
-        assertThat(getResyncJob().isSettled()).isFalse();
+        assertThat(getResyncJob().isIdle()).isFalse();
 
         pair.link.healPartitions();
         awaitSettledJob();
@@ -138,7 +138,7 @@ class ReprotectionTest {
     }
 
     private void awaitSettledJob() {
-        pair.scheduler.runUntil("the job is settled", () -> getResyncJob().isSettled(), Site.RECOVERY_TIMEOUT);
+        pair.scheduler.runUntil("the job is settled", () -> getResyncJob().isIdle(), Site.RECOVERY_TIMEOUT);
     }
 
     private Reprotection readReprotection() {

@@ -78,13 +78,13 @@ class ReseedTest {
                 pair.south.operator().listJobs().getLast().getRequestId());
         assertThat(pair.south.awaitReply(PairFixture.GROUP_NAME, request).reprotection())
                 .isEqualTo(Reprotection.RESYNCING);
-        assertThat(pair.south.operator().listJobs().getLast().isSettled()).isFalse();
+        assertThat(pair.south.operator().listJobs().getLast().isIdle()).isFalse();
 
         pair.link.setDropFilter(_ -> false);
 
         pair.scheduler.runUntil(
                 "the job is settled",
-                () -> pair.south.operator().listJobs().getLast().isSettled(),
+                () -> pair.south.operator().listJobs().getLast().isIdle(),
                 Site.RECOVERY_TIMEOUT);
         assertThat(pair.south.operator().listJobs().getLast().unprotectedGroups())
                 .isEmpty();

@@ -165,7 +165,7 @@ final class TransportFaultTest {
 
     @Test
     void dialsAgainWithTlsOnlyAfterTheUnansweredHandshakeHasEnded() throws IOException {
-        try (var dialingNode = new TestNode(node.id, Transport.Scope.LINK, 0, new PretendedEncryption())) {
+        try (var dialingNode = new TestNode(node.id, Transport.Scope.LINK, 0, new FakeChannelSecurity())) {
             ServerSocket listener = openListener(dialingNode);
             RawPeer first = acceptDial(listener, false);
 

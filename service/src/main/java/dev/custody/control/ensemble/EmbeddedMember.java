@@ -165,7 +165,7 @@ public final class EmbeddedMember implements Closeable {
             waitReason = admission.findWaitReason();
             switch (admission) {
                 case Admission.Join _ -> {
-                    directory.setDatabaseAside();
+                    directory.renameDatabaseDirectory();
                     return History.UNREACHABLE;
                 }
                 case Admission.Bootstrap(History newest) -> {
@@ -181,7 +181,7 @@ public final class EmbeddedMember implements Closeable {
                     discardSupersededGeneration(newest);
                     // ZooKeeper would elect this member for its epoch, although it lacks transactions.
                     if (storedHistory.compareTo(newest) > 0) {
-                        directory.setDatabaseAside();
+                        directory.renameDatabaseDirectory();
                     }
                     directory.initializeDatabase();
                     directory.raiseAcceptedEpoch(nextEpoch);
@@ -212,7 +212,7 @@ public final class EmbeddedMember implements Closeable {
     /** A member that a recovery excluded may hold commits that were given up, which ZooKeeper cannot always undo. */
     private void discardSupersededGeneration(History newest) throws IOException {
         if (storedHistory.getGeneration() < newest.getGeneration()) {
-            directory.setDatabaseAside();
+            directory.renameDatabaseDirectory();
         }
     }
 

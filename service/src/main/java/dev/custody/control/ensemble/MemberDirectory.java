@@ -36,7 +36,7 @@ record MemberDirectory(Path path) {
             long zxid = database.zxid();
             if (zxid < 0) {
                 // Epoch files that have outlived their database would give an empty one their epoch.
-                setDatabaseAside();
+                renameDatabaseDirectory();
                 return History.NONE;
             }
             resetUnacceptedEpoch(ZxidUtils.getEpochFromZxid(zxid));
@@ -48,7 +48,7 @@ record MemberDirectory(Path path) {
         } catch (IOException | RuntimeException exception) {
             LOG.error(
                     "the ZooKeeper database in {} is damaged, and will be copied from another member", path, exception);
-            setDatabaseAside();
+            renameDatabaseDirectory();
             return History.NONE;
         }
     }
@@ -65,7 +65,7 @@ record MemberDirectory(Path path) {
     }
 
     /** Leaves the member without a database. The last one that had content stays in {@code previous}. */
-    void setDatabaseAside() throws IOException {
+    void renameDatabaseDirectory() throws IOException {
         Path previous = path.resolve("previous");
         boolean hasContent =
                 listFiles(getDatabasePath()).anyMatch(file -> !file.toString().endsWith("Epoch"));

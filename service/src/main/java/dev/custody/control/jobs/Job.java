@@ -76,7 +76,7 @@ public record Job(
     }
 
     /** Returns whether the controller has nothing left to do: no command to run and no protection to wait for. */
-    public boolean isSettled() {
+    public boolean isIdle() {
         return isFinished() && unprotectedGroups.values().stream().allMatch(Reprotection::isFinal);
     }
 

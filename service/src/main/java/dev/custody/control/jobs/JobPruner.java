@@ -95,7 +95,7 @@ public final class JobPruner implements ControllerListener {
         byte[] header = curator.getData().storingStatIn(recordStat).forPath(recordPath);
         Job job = store.findJob(requestId);
         if (job != null) {
-            if (!job.isSettled() || recordStat.getCzxid() > expiredZxid) {
+            if (!job.isIdle() || recordStat.getCzxid() > expiredZxid) {
                 return false;
             }
             expireJob(job, header);

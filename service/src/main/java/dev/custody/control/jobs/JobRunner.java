@@ -209,7 +209,7 @@ final class JobRunner {
         }
         job = storedJob;
         removeEndedTasks(storedJob);
-        if (storedJob.isSettled()) {
+        if (storedJob.isIdle()) {
             // Since syncing stays set, this runner never acts again.
             owner.removeRunner(requestId);
             return;

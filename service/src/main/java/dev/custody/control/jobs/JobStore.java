@@ -43,7 +43,7 @@ public interface JobStore {
     /** Returns a new controller generation, higher than all earlier ones, which are fenced from now on. */
     int claimGeneration();
 
-    /** Returns the request IDs of the jobs that are not {@linkplain Job#isSettled settled}. The list may lag. */
+    /** Returns the request IDs of the jobs that are not {@linkplain Job#isIdle settled}. The list may lag. */
     List<String> listUnfinishedJobs();
 
     /** Sets the only listener, which is told on any thread, normally at once, when the last such list is outdated. */

@@ -112,7 +112,7 @@ public final class ZooKeeperJobStore implements JobStore {
 
     @Override
     public AppendResult appendEvent(Job job, JobEvent event, @Nullable Integer changeCount) {
-        boolean settledAfterEvent = job.applyEvent(event).isSettled();
+        boolean settledAfterEvent = job.applyEvent(event).isIdle();
         JobFailpoints.notifyBeforeWrite(job, event);
         return callZooKeeper(() -> {
             TransactionOp operation = curator.transactionOp();
@@ -126,7 +126,7 @@ public final class ZooKeeperJobStore implements JobStore {
                     .withVersion(JobZnodes.LIVE_RECORD_VERSION)
                     .forPath(getRecordPath(job.getRequestId())));
             operations.add(operation.create().forPath(getNextEventPath(job), JobCodec.encode(event)));
-            if (settledAfterEvent != job.isSettled()) {
+            if (settledAfterEvent != job.isIdle()) {
                 String markerPath = UNFINISHED_PATH + "/" + job.getRequestId();
                 operations.add(
                         settledAfterEvent

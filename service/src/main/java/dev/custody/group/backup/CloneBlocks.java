@@ -2,7 +2,7 @@ package dev.custody.group.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.CloneOrigin;
@@ -45,7 +45,7 @@ public final class CloneBlocks {
     }
 
     private final PrimaryContext context;
-    private final OtherGroups otherGroups;
+    private final CrossGroupClient crossGroupClient;
     private final List<Extent> writeClaims = new ArrayList<>();
     private final List<Extent> copyClaims = new ArrayList<>();
     private List<Runnable> waiters = new ArrayList<>();
@@ -54,9 +54,9 @@ public final class CloneBlocks {
     /** Lets a repeated task read its indexes from the page cache, so that it ends even if they exceed the index cache. */
     private boolean isIndexPrefetched;
 
-    public CloneBlocks(PrimaryContext context, OtherGroups otherGroups) {
+    public CloneBlocks(PrimaryContext context, CrossGroupClient crossGroupClient) {
         this.context = context;
-        this.otherGroups = otherGroups;
+        this.crossGroupClient = crossGroupClient;
     }
 
     /** Returns the first committed gap in the given blocks of a disk, or null. */
@@ -155,7 +155,7 @@ public final class CloneBlocks {
                 Blocks.toOffset(diskNumber, startAddress),
                 /* isForStoredCopy= */ true,
                 null);
-        otherGroups.callUntilAnswered(
+        crossGroupClient.callUntilAnswered(
                 origin.groupName(),
                 request,
                 reply ->

@@ -1,7 +1,7 @@
 package dev.custody.group.backup;
 
 import dev.custody.group.io.DiskReader;
-import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.CloneOrigin;
@@ -19,15 +19,15 @@ public final class CloneCompletion {
     private static final int DENSE_COPY_COUNT = 16;
 
     private final PrimaryContext context;
-    private final OtherGroups otherGroups;
+    private final CrossGroupClient crossGroupClient;
     private final CloneBlocks blocks;
     private boolean isCopying;
     private boolean isReleasing;
     private boolean isDense;
 
-    public CloneCompletion(PrimaryContext context, CloneBlocks blocks, OtherGroups otherGroups) {
+    public CloneCompletion(PrimaryContext context, CloneBlocks blocks, CrossGroupClient crossGroupClient) {
         this.context = context;
-        this.otherGroups = otherGroups;
+        this.crossGroupClient = crossGroupClient;
         this.blocks = blocks;
     }
 
@@ -99,12 +99,13 @@ public final class CloneCompletion {
     }
 
     private void releaseBackup(CloneOrigin origin) {
-        otherGroups.callUntilAnswered(origin.groupName(), new GroupRequest.ReleaseOrigin(origin.requestId()), _ -> {
-            context.propose(new GroupCommand.ForgetOrigin(origin.requestId()));
-            context.getLog().runAfterCommit(() -> {
-                isReleasing = false;
-                advance();
-            });
-        });
+        crossGroupClient.callUntilAnswered(
+                origin.groupName(), new GroupRequest.ReleaseOrigin(origin.requestId()), _ -> {
+                    context.propose(new GroupCommand.ForgetOrigin(origin.requestId()));
+                    context.getLog().runAfterCommit(() -> {
+                        isReleasing = false;
+                        advance();
+                    });
+                });
     }
 }

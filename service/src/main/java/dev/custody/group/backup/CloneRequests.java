@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.io.DiskReader;
 import dev.custody.group.io.GapGuard;
-import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupReply;
@@ -31,7 +31,7 @@ public final class CloneRequests implements GapGuard {
     }
 
     private final PrimaryContext context;
-    private final OtherGroups otherGroups;
+    private final CrossGroupClient crossGroupClient;
     private final CloneBlocks blocks;
     private final Handler handler;
 
@@ -41,9 +41,10 @@ public final class CloneRequests implements GapGuard {
     /** Whether the last preparation of a write found no space for its copy. */
     private boolean lacksSpace;
 
-    public CloneRequests(PrimaryContext context, CloneBlocks blocks, Handler handler, OtherGroups otherGroups) {
+    public CloneRequests(
+            PrimaryContext context, CloneBlocks blocks, Handler handler, CrossGroupClient crossGroupClient) {
         this.context = context;
-        this.otherGroups = otherGroups;
+        this.crossGroupClient = crossGroupClient;
         this.blocks = blocks;
         this.handler = handler;
     }
@@ -96,7 +97,7 @@ public final class CloneRequests implements GapGuard {
                 retryLater.run();
             }
         });
-        otherGroups.callUntilAnswered(
+        crossGroupClient.callUntilAnswered(
                 origin.groupName(), new GroupRequest.Read(originDisk, request.offset(), length), reply -> {
                     if (reply.error() == null) {
                         readLocally.accept(reply.data());
@@ -287,7 +288,7 @@ public final class CloneRequests implements GapGuard {
     /** The origin forgets its backup only after the clone has stopped depending on it, so a resent request succeeds. */
     private <R extends GroupReply> void askOrigin(
             CloneOrigin origin, GroupRequest<R> request, Consumer<GroupReply> respond, Runnable retryLater) {
-        otherGroups.callUntilAnswered(origin.groupName(), request, reply -> {
+        crossGroupClient.callUntilAnswered(origin.groupName(), request, reply -> {
             if (reply.error() == null) {
                 respond.accept(reply);
             } else {

@@ -6,7 +6,7 @@ import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.BackupLosses;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
-import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -44,13 +44,13 @@ public final class CloneSource {
     private static final Duration DRY_RUN_TIMEOUT = Duration.ofSeconds(8);
 
     private final PrimaryContext context;
-    private final OtherGroups otherGroups;
+    private final CrossGroupClient crossGroupClient;
     private final Catalog catalog;
     private final Set<String> sentRequestIds = new HashSet<>();
 
-    public CloneSource(PrimaryContext context, Catalog catalog, OtherGroups otherGroups) {
+    public CloneSource(PrimaryContext context, Catalog catalog, CrossGroupClient crossGroupClient) {
         this.context = context;
-        this.otherGroups = otherGroups;
+        this.crossGroupClient = crossGroupClient;
         this.catalog = catalog;
     }
 
@@ -127,7 +127,7 @@ public final class CloneSource {
             }
             String silence =
                     "the primary of group %s did not answer; check `custody node list`".formatted(clone.groupName());
-            otherGroups.callGroup(
+            crossGroupClient.callGroup(
                     clone.groupName(),
                     createRequest(clone, layout, "", true, 0),
                     DRY_RUN_TIMEOUT,
@@ -160,7 +160,7 @@ public final class CloneSource {
         String operator =
                 requireNonNull(state.getRequests().findEntry(clone.requestId())).operator();
         catalog.requestPlacement(clone.groupName());
-        otherGroups.callGroup(
+        crossGroupClient.callGroup(
                 clone.groupName(),
                 createRequest(clone, layout, operator, false, dataBytes),
                 CREATION_TIMEOUT,

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.Refusal;
 import dev.custody.group.primary.CommandResults;
-import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -37,7 +37,7 @@ public final class DiskOrigins {
 
     private final PrimaryContext context;
     private final Catalog catalog;
-    private final OtherGroups otherGroups;
+    private final CrossGroupClient crossGroupClient;
 
     /** The IDs of the running attempts. */
     private final Set<String> pendingRequestIds = new HashSet<>();
@@ -82,10 +82,10 @@ public final class DiskOrigins {
         }
     }
 
-    public DiskOrigins(PrimaryContext context, Catalog catalog, OtherGroups otherGroups) {
+    public DiskOrigins(PrimaryContext context, Catalog catalog, CrossGroupClient crossGroupClient) {
         this.context = context;
         this.catalog = catalog;
-        this.otherGroups = otherGroups;
+        this.crossGroupClient = crossGroupClient;
     }
 
     /**
@@ -141,7 +141,7 @@ public final class DiskOrigins {
         }
         String silence =
                 "the primary of group %s did not answer; check `custody node list`".formatted(source.getGroupName());
-        otherGroups.callGroup(
+        crossGroupClient.callGroup(
                 source.getGroupName(),
                 new GroupRequest.RetainDisk(source, context.getGroupName(), requestId),
                 CALL_TIMEOUT,
@@ -156,7 +156,7 @@ public final class DiskOrigins {
                 && pendingRequestIds.remove(requestId)
                 && !context.getProposed().hasOrigin(requestId)
                 && retention.disk().result().outcome() == Outcome.DONE) {
-            otherGroups.callGroup(
+            crossGroupClient.callGroup(
                     retention.source().getGroupName(),
                     new GroupRequest.ReleaseOrigin(requestId),
                     CALL_TIMEOUT,

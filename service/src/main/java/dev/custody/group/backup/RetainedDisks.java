@@ -6,7 +6,7 @@ import dev.custody.custody.Refusal;
 import dev.custody.group.primary.BackupLosses;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
-import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupReply;
@@ -32,13 +32,13 @@ public final class RetainedDisks {
 
     private final PrimaryContext context;
     private final BackupDeletions deletions;
-    private final OtherGroups otherGroups;
+    private final CrossGroupClient crossGroupClient;
     private long nextCheckMillis;
 
-    public RetainedDisks(PrimaryContext context, BackupDeletions deletions, OtherGroups otherGroups) {
+    public RetainedDisks(PrimaryContext context, BackupDeletions deletions, CrossGroupClient crossGroupClient) {
         this.context = context;
         this.deletions = deletions;
-        this.otherGroups = otherGroups;
+        this.crossGroupClient = crossGroupClient;
         nextCheckMillis = context.getLoop().getMonotonicMillis() + CHECK_INTERVAL.toMillis();
     }
 
@@ -78,7 +78,7 @@ public final class RetainedDisks {
     }
 
     private void releaseIfUnused(BackupTable.Clone clone) {
-        otherGroups.callGroup(
+        crossGroupClient.callGroup(
                 clone.groupName(),
                 new GroupRequest.CheckOrigin(clone.requestId()),
                 CHECK_INTERVAL,

@@ -1,7 +1,7 @@
 package dev.custody.group.command;
 
 import dev.custody.group.peer.GroupMirror;
-import dev.custody.group.primary.OtherGroups;
+import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.rpc.GroupReply;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Completes the result of a command that starts managed servers once they are ready, and makes it a failure if they are not. */
 public record ServerStartWaiter(
-        PrimaryContext context, GroupMirror mirror, ServerControl servers, OtherGroups otherGroups) {
+        PrimaryContext context, GroupMirror mirror, ServerControl servers, CrossGroupClient crossGroupClient) {
     /** Exceeds the time for which a silent host delays the later servers. It restarts while a server is {@code WAITING}. */
     static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
@@ -153,7 +153,7 @@ public record ServerStartWaiter(
     }
 
     private void queryClone(JobTarget target, Consumer<@Nullable ServerReport> callback) {
-        otherGroups.callGroup(
+        crossGroupClient.callGroup(
                 target.newGroup() == null ? Names.formatDrillName(context.getGroupName()) : target.newGroup(),
                 new GroupRequest.GetQuickStatus(),
                 QUERY_TIMEOUT,

@@ -232,7 +232,7 @@ public final class CopyQueue {
         return new CopyOffer(
                 copy.copyId(),
                 copy.baseSnapshotId(),
-                backup.label().withChangeList(judgeChangeList(copy, backup)),
+                backup.label().withChangeList(classifyChangeList(copy, backup)),
                 backup.layout(),
                 copy.history().listSnapshotIds(),
                 copy.history().reseeded(),
@@ -287,7 +287,7 @@ public final class CopyQueue {
      * Returns what the receiver can list by comparing its copy with the base. A base that descends from the backup, as
      * after its restore, shares the backup's own writes. A backup without a fork lists all its data in either region.
      */
-    private Backup.ChangeList judgeChangeList(BackupCopies.Outgoing copy, StoredBackup backup) {
+    private Backup.ChangeList classifyChangeList(BackupCopies.Outgoing copy, StoredBackup backup) {
         Backup.ChangeList own = backup.withKnownChangeList(
                         context.getCommitted().getRequests())
                 .label()

@@ -87,11 +87,10 @@ final class CopyTarget implements ChunkReceiver.Target {
                             offer.label().holdRecord());
         }
         if (stored != null) {
-            boolean isSettled = listReplacedBranches(context.getCommitted(), offer)
-                            .isEmpty()
+            boolean isIdle = listReplacedBranches(context.getCommitted(), offer).isEmpty()
                     && stored.label().holdRecord().includesRecord(offer.label().holdRecord())
                     && findUnpinnedRestore(context.getCommitted(), offer) == null;
-            return isSettled
+            return isIdle
                     ? new CopyProgress(
                             offer.copyId(),
                             State.COMPLETE,

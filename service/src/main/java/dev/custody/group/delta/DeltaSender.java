@@ -229,7 +229,7 @@ public final class DeltaSender {
     public void advance(long nowMillis, @Nullable PeerReport report) {
         String peerNode = channel.findReachablePeer();
         if (!canMirror(report)) {
-            forgetPreviousTransfer();
+            resetTransferStatistics();
         }
         if (report == null || peerNode == null || !(rules.canMirror(report) || rules.canMirrorBranch(report))) {
             closeTransfer();
@@ -243,9 +243,9 @@ public final class DeltaSender {
         DeltaTransfer transfer = slot.findTransfer();
         if (transfer != null) {
             // The standby refuses a delta older than the one it is staging, which an earlier primary may have begun.
-            boolean isOvertaken =
+            boolean isSuperseded =
                     staged != null && staged.layerId() > transfer.getPlan().targetLayerId();
-            if (isOvertaken
+            if (isSuperseded
                     || damage.isAbandoned(transfer.getPlan().targetLayerId())
                     || !rules.hasRoomFor(report, transfer.getPlan().targetLayerId())
                     || !transfer.getPlan().peerNode().equals(peerNode)) {
@@ -360,7 +360,7 @@ public final class DeltaSender {
                 startTransfer(chain.getNewest(), 0, report, peerNode);
             }
         } else {
-            forgetPreviousTransfer();
+            resetTransferStatistics();
         }
     }
 
@@ -398,7 +398,7 @@ public final class DeltaSender {
                 * BLOCK_BYTES;
     }
 
-    private void forgetPreviousTransfer() {
+    private void resetTransferStatistics() {
         previousTransferMillis = 0;
     }
 

@@ -42,7 +42,7 @@ public final class GroupMirror {
     /** Long enough for connections to be established just after the link heals or this process starts. */
     public static final Duration PEER_CHECK_TIMEOUT = Duration.ofSeconds(4);
 
-    /** Above the longest round trip, and the time in which {@link Network#isHeardRecently} notices a failure. */
+    /** Above the longest round trip, and the time in which {@link Network#hasRecentHeartbeat} notices a failure. */
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(2_500);
 
     private static final Duration FAILOVER_TIMEOUT = Duration.ofMillis(PeerContact.MAX_FAILOVER_MILLIS);
@@ -259,7 +259,7 @@ public final class GroupMirror {
     }
 
     /** Returns whether the peer is reachable, and waits for no answer, space, branch or backup from this side. */
-    public boolean isSettled() {
+    public boolean isIdle() {
         return isPeerReachable()
                 && !channel.hasPendingQueries()
                 && announcement != null
@@ -304,7 +304,7 @@ public final class GroupMirror {
             // A peer whose commits are slow answers only routine queries.
             channel.verifyContact();
             channel.readFreshReport(
-                    () -> channel.hasSignOfDelaySince(probeMillis) && mayLinkBeUp() ? FAILOVER_TIMEOUT : PROBE_TIMEOUT,
+                    () -> channel.isPeerDelayedSince(probeMillis) && mayLinkBeUp() ? FAILOVER_TIMEOUT : PROBE_TIMEOUT,
                     null,
                     report -> callback.accept(
                             report == null && channel.hasContactAfter(probeMillis) ? findAnsweredReport() : report));

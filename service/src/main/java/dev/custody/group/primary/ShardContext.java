@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node, or the simulator, injects into one shard.
  *
- * @param widenClient turns the shard's own client into one for the groups of all shards
+ * @param createCrossShardClient turns the shard's own client into one for the groups of all shards
  * @param regionPair supplies null until the regions are paired; no group exists before that
  */
 public record ShardContext(
@@ -22,7 +22,7 @@ public record ShardContext(
         Network linkNetwork,
         Catalog catalog,
         ServerSupervisor servers,
-        UnaryOperator<GroupClient> widenClient,
+        UnaryOperator<GroupClient> createCrossShardClient,
         Supplier<@Nullable RegionPair> regionPair,
         AuditSink audit,
         WitnessAgent witness) {}

@@ -44,7 +44,7 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
     /** Below 1, so that a volume that is really full ends in a refused write and not in a stall. */
     private static final double MAX_SHORTAGE_BACKLOG = 0.97;
 
-    /** From this backlog of the {@link FoldDebt} on, the rate of folds matters more than the latency of writes. */
+    /** From this backlog of the {@link CompactionBacklog} on, the rate of folds matters more than the latency of writes. */
     private static final double LONG_STEP_BACKLOG = 0.25;
 
     /** A layer with more deltas in bulk files is rewritten in any case, so an endless catch-up has bounded space. */
@@ -71,7 +71,7 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
     private final LogReclaimer reclaimer;
     private final RewriteQueue smallRewrites;
     private final RewriteQueue largeRewrites;
-    private final FoldDebt foldDebt;
+    private final CompactionBacklog foldDebt;
     private final BulkIndexMerger indexMerger;
 
     /** The groups whose fold or compaction waits until the disk has more time. */
@@ -94,7 +94,7 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
         this.context = context;
         this.load = load;
         this.groups = groups;
-        foldDebt = new FoldDebt(context.options().checkpointBytes());
+        foldDebt = new CompactionBacklog(context.options().checkpointBytes());
         WriteAheadLog writeAheadLog = load.writeAheadLog();
         reclaimer = new LogReclaimer(context, writeAheadLog, load, this, this::completeRewrite);
         indexMerger = new BulkIndexMerger(context);
@@ -117,7 +117,7 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
         context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
     }
 
-    /** Besides the log's, a shortage of space and the {@link FoldDebt} are backlogs: slower writers give rewrites time. */
+    /** Besides the log's, a shortage of space and the {@link CompactionBacklog} are backlogs: slower writers give rewrites time. */
     public Backlog describeBacklog(double checkpointBacklog) {
         double shortage = 1 - load.computeHeadroom() / SpaceMonitor.SPARE_FILE_HEADROOM;
         updateFoldDebt();

@@ -185,11 +185,11 @@ public final class RewritePlanner {
         return claimedRuns.contains(run);
     }
 
-    FoldDebt.Usage measureUsage() {
+    CompactionBacklog.Usage measureUsage() {
         List<Run> runs = tree.listPathRuns(foldTargetSource.getAsLong()).stream()
                 .filter(Run::isPacked)
                 .toList();
-        return new FoldDebt.Usage(tree.getBase().dataBlockCount() * BLOCK_BYTES, Run.sumBytes(runs));
+        return new CompactionBacklog.Usage(tree.getBase().dataBlockCount() * BLOCK_BYTES, Run.sumBytes(runs));
     }
 
     boolean hasFoldableRuns() {

@@ -173,12 +173,12 @@ class EmbeddedMemberTest extends EnsembleFixture {
                 .until(() -> !ensemble.getMember("c").isServing());
         raiseEpochs("a");
 
-        try (var givenUp = new RunningMember("a")) {
+        try (var discarded = new RunningMember("a")) {
             await().atMost(TestEnsemble.TIMEOUT)
-                    .until(() -> givenUp.server.hasSynchronized()
+                    .until(() -> discarded.server.hasSynchronized()
                             || String.valueOf(ensemble.getMember("c").findWaitReason())
                                     .contains("different region recoveries: [[a], [c]]"));
-            assertThat(givenUp.server.hasSynchronized()).isFalse();
+            assertThat(discarded.server.hasSynchronized()).isFalse();
         }
 
         // Without b's database, only c can supply the second recovery's.

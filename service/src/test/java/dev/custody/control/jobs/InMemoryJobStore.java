@@ -76,7 +76,7 @@ public final class InMemoryJobStore implements JobStore {
             return AppendResult.CONFLICT;
         }
         jobs.put(job.getRequestId(), stored.applyEvent(event));
-        if (stored.isSettled()) {
+        if (stored.isIdle()) {
             changeListener.run();
         }
         checkAvailable();
@@ -95,7 +95,7 @@ public final class InMemoryJobStore implements JobStore {
     public synchronized List<String> listUnfinishedJobs() {
         checkAvailable();
         return jobs.values().stream()
-                .filter(job -> !job.isSettled())
+                .filter(job -> !job.isIdle())
                 .map(Job::getRequestId)
                 .toList();
     }

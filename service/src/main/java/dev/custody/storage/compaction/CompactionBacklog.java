@@ -8,7 +8,7 @@ import java.util.Map;
  * log is a debt until a fold has passed as much. An excess that writes did not create, as after a long split, is
  * therefore reduced gradually and stops no writer.
  */
-final class FoldDebt {
+final class CompactionBacklog {
     /** The limit is this fraction of the bases, and one checkpoint. A higher one would make folds denser and cheaper. */
     private static final double LIMIT_FRACTION = 0.2;
 
@@ -42,7 +42,7 @@ final class FoldDebt {
     private long lastFoldedBytes;
     private double debtBytes;
 
-    FoldDebt(long checkpointBytes) {
+    CompactionBacklog(long checkpointBytes) {
         this.checkpointBytes = checkpointBytes;
     }
 

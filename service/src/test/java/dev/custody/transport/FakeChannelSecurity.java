@@ -5,7 +5,7 @@ import dev.custody.security.ChannelSecurity;
 import io.netty.channel.Channel;
 
 /** Makes a transport act as it does with TLS, while a {@link RawPeer} can still read its frames. */
-final class PretendedEncryption implements ChannelSecurity {
+final class FakeChannelSecurity implements ChannelSecurity {
     @Override
     public boolean isEncrypted() {
         return true;

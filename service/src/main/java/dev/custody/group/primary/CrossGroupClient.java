@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /** A primary's calls to other groups of its region. Callbacks run on the primary's loop, unless it has stopped. */
-public record OtherGroups(PrimaryContext context, GroupClient client) {
+public record CrossGroupClient(PrimaryContext context, GroupClient client) {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
     public <R extends GroupReply> void callUntilAnswered(
