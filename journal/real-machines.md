@@ -239,6 +239,9 @@ custody bench storm --config client.yaml --groups 8 --skew 1 --data KIND --mirro
 Within 2.5 s of the last `protected`, the losing region lost power again. It then took over during a cut. In both runs all 48 disks of survivors, backups
 and standbys matched the model, `group verify` found all six replicas identical, and no node halted. At the region's first loss in the `postgres` run, only the largest group was still in transfer.
 
+The `postgres` run was repeated on c0c79e64, which has combined log entries, folds from the log and encoded payloads. A third losing node was capped at 200 Mb/s, so that it
+would fetch encodings; that it did was not confirmed. The last group took 58 s, and both checks were clean again.
+
 ### Questions for 32 + 32 machines
 
 1. How long do `group apply` of 4,000 groups (67 s in 0.3.0, target 20 s) and a storm of 600 groups and 30 GB take: detection of the split
@@ -246,3 +249,22 @@ and standbys matched the model, `group verify` found all six replicas identical,
 2. With `postgres` data, does the storm end in a third of the link limit? If not, is the limit the replicas' network, their CPU, or the source?
    On one machine the nodes share their cores and have no network, so it cannot tell.
 3. Does the range of the remaining time hold where nodes of unequal speed are the limit?
+
+### Answers
+
+docs/reference/performance.md has the five runs. In time order they were: incompressible on 27e0d73e, PostgreSQL on that build with and then without encoded payloads, 0.3.0, and incompressible on c0c79e64.
+A script sampled each machine's CPU, network, disk and threads every second. All runs were verified, and no node halted.
+
+- **`group apply` took 14 to 21 s, and 14 s with 0.3.0.** So the 67 s did not repeat, and no gain is shown. The wait until all were protected fell from 13 s to 3 to 4, with one 8.
+- **After the heal the nodes' CPUs are full, in both releases.** For the first 2.5 s the mean node had 3.0 cores busy and 0.4 stolen. The compilers took 0.5, the accepting thread about 0.25, and the shards 0.9. Branches
+  then arrived at 60 to 110 MB/s a node, before both regions showed the split. Holding them until then was not tried; without branches, 0.2.0 had needed 1.2 s.
+- **Encoded payloads cut the losing region's network bytes from 49 to 30 GB,** for 20 GB of changes, and the last group from 56 to 26 s. The second figure overstates the gain: the slower run's last group
+  had two replicas on machines with 1.6 and 1.8 cores stolen, and its last but one took 27 s, against 19. The link carried under a third of its rate, so 0.33 of the link limit is far away: a few large groups set the end.
+- **One starved machine set the end of both incompressible runs.** In the first, five of the last six groups had a replica on a node with 2.5 cores stolen, which received 55 MB/s. Replacing it and a second one did not help: in
+  the last run another had 2.6 stolen, and held all of the last six. 0.3.0 had a machine with 2.0 stolen, and kept the link full for 15 s.
+- **That does not explain the last run's tail.** From 40 s on the job gained only about 0.1 GB, and two groups ended at 86 and 125 s. The starved node meanwhile received 20 to 50 MB/s, over 2 GB in all, and wrote as much. Its peers had disconnected from it 31 times
+  with "receives no data" (2 times in the first run, never with 0.3.0), and it had logged lost payloads. It completed no rebuild in that time. Repeated payloads and a catch-up that goes before the resync are guesses. To reproduce it, limit one losing node's CPU time.
+- **The balancer ran during every storm of 0.4.0.** Between the heal and the end, the losing region completed 1,467, 426, 520 and 1,393 replica copies, and 0 with 0.3.0. A move needs a gain of 5% of the mean load, which the arriving deltas exceed in a
+  nearly empty region. About nine tenths were idle groups, and some went to the starved node. Their cost was not isolated.
+- **The range of the remaining time held in 2 of 33, 5 of 13, 15 of 40 and 3 of 48 samples.** It was mostly too low, by up to 1.7 to 3.7 times, and in the last run also 33 times too high. The forecast gives each transfer the fastest one's rate
+  unless its own has been steady, and a starved node's is not. The range was tuned on one machine, where the link is the limit.
