@@ -68,11 +68,45 @@ enough for a buffer only when combined, so its 0.86 of the CPU is what combining
 - Sequential writes through the primary have 1.31 times the rate at 0.72 of the CPU.
 - Random writes have 1.18 times the rate, and the same CPU. The flow control that was added since 0.3.0 probably costs what combining saves; the two were not measured apart in one series.
 - Depth 1 takes more CPU than in 0.3.0: 2.5, 2.5 and 2.1 ms against 1.9, 2.1 and 1.7. It runs first, directly after the warm-up, so it may include that one's folds.
-- **Forwarded sequential writes were slower in two runs and equal in the third**, with 14.7, 10.0 and 8.2 ms of CPU per MiB against 8.0, 8.0 and 7.3. So the second step has no measured gain, although it removes five copies.
+- **Forwarded sequential writes were slower in two runs and equal in the third** (216, 304 and 434 MB/s against 414, 398 and 437), which [did not repeat](#five-builds-side-by-side), with 14.7, 10.0 and 8.2 ms of CPU per MiB against 8.0, 8.0 and 7.3. So this series shows no gain of the second step, although it removes five copies.
   The cause is not known. The row ran last, for 3 s, on code that had not been compiled yet, and a longer log may have been writing new files instead of recycled ones. A profile on tmpfs has 35% in `pwrite` and socket
   calls, 17% in the JVM's own threads, and no other item above 6%. On a saturated machine, after 6 s of warm-up, the rates were 206 to 241 MB/s against 95 to 193 of 0.3.0, which proves little.
 
 Not measured: Vitastor, eight shards on 32 cores, the stall after a kill, and the fleet row at its full size.
+
+## Five builds side by side
+
+To find the commit behind those two falls, five clusters ran at once on 32 vCPUs and one disk, each with two disks of 16 MiB and its link cut during a run. A patch of `RowRunner` let them take turns
+of 4 s in a rotating order, after 15 s of random writes and 8 s of each row. Every run was verified. The host withheld 0.8 vCPUs on average while 6.3 were busy, and the fourth round was slow for most builds.
+
+| Build | Depth 1: writes a second; CPU ms | Sequential: MB/s; CPU ms per MiB | Forwarded sequential: MB/s; CPU ms per MiB |
+|---|---|---|---|
+| 0.3.0 | 941, 842, 1,122, 196; 1.35, 1.45, 1.07, 3.55 | 410, 461, 458, 186; 6.9, 6.2, 6.1, 8.0 | 408, 218, 282, 252; 8.0, 6.5, 7.8, 8.2 |
+| d6721372e: flow control, before this entry's changes | 878, 908, 1,064, 914; 1.45, 1.38, 1.14, 1.36 | 394, 385, 414, 125; 7.4, 7.6, 6.7, 11.6 | 354, 353, 368, 207; 8.8, 7.4, 8.4, 10.3 |
+| ad536fab2: both steps, and the witness | 788, 879, 1,062, 970; 1.75, 1.49, 1.18, 1.28 | 541, 565, 593, 219; 5.4, 4.8, 4.5, 7.7 | 245, 371, 146, 312; 7.5, 6.3, 6.8, 8.5 |
+| 797a5a346: also folds from the log, and the extended log | 847, 789, 961, 810; 1.61, 1.63, 1.26, 1.46 | 510, 556, 607, 226; 5.4, 5.0, 4.5, 7.4 | 465, 456, 279, 284; 7.1, 6.5, 6.7, 8.3 |
+| The same without the second step (`MIN_BLOCKS_BYTES` of 1 GiB) | 745, 830, 1,029, 927; 1.89, 1.51, 1.21, 1.32 | 355, 504, 579, 260; 5.9, 5.5, 4.9, 7.2 | 230, 482, 336, 275; 7.8, 6.9, 6.8, 8.5 |
+
+The forwarded rate of one build varies by up to 2.5 times, so it cannot rank them. CPU time is steadier. These are its ratios within a round:
+
+| Change | Depth 1 | Sequential | Forwarded sequential |
+|---|---|---|---|
+| From 0.3.0 to d6721372e | 1.07, 0.95, 1.07 | 1.07, 1.23, 1.09, 1.44 | 1.11, 1.13, 1.08, 1.25 |
+| From there to ad536fab2 | 1.21, 1.08, 1.03, 0.94 | 0.73, 0.63, 0.67, 0.67 | 0.85, 0.85, 0.81, 0.82 |
+| From there to 797a5a346 | 0.92, 1.09, 1.07, 1.14 | 1.00, 1.04, 1.00, 0.96 | 0.94, 1.03, 0.98, 0.98 |
+| The second step alone | 0.85, 1.08, 1.04, 1.11 | 0.92, 0.91, 0.92, 1.03 | 0.91, 0.94, 0.98, 0.98 |
+| All, against 0.3.0 | 1.19, 1.12, 1.18 | 0.78, 0.81, 0.73, 0.92 | 0.89, 0.99, 0.86, 1.01 |
+
+Depth 1 omits 0.3.0's fourth run, which had a fifth of its usual rate.
+
+- **The forwarded fall did not repeat**: 1.14, 2.09, 0.99 and 1.13 times 0.3.0's rate. The second step was a wrong suspect. It saves 2 to 9% of the CPU in seven of eight pairs, so it stays.
+- The work before this entry, flow control among it, did cost large writes about a tenth more CPU. The buffers more than recover that.
+- The extended log costs no measurable CPU here. It does take space: the cluster ended with 3.9 GB, against 2.9 before it and 2.5 in 0.3.0. The first series had eight disks, and
+  this machine's disk slows down after about 15 GB of new files, so that may have been its cause. This series has too few disks to tell.
+- **Depth 1 is probably slower**: 0.90, 0.94 and 0.86 of the rate, in the same direction as the first series. It has no known commit. The second step does not touch a write of 4 KiB, so its row shows the
+  noise, up to 15%, and each range's median ratio is only 1.05 to 1.08. Nothing was reverted.
+
+Not run: the same on tmpfs, with a longer warm-up and the CPU time of each thread, which would separate the compiler and background work from the write's path.
 
 ## What is left
 
