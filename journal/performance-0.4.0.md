@@ -59,3 +59,11 @@ and 68 on 0.3.0. Folds during the storm (456aba55) are a guess; no profile was t
 Each commit ran its own benchmark, alternately, on a host whose other tenants delayed the vCPUs, more so in the baseline's runs. The link needs 2.15 s.
 The phase `resync` took 5.58, 3.69 and 5.20 s on the baseline, and 3.32, 3.35 and 3.30 s on 041cfff3, whose runs were verified. A wrong `jq` filter discarded
 the baseline's reports. Its verification ran and logged no failure, but its result was not read.
+
+## Rows that remain unmeasured
+
+One session on 32 vCPUs ran 0e67e2c2 with a limit of 110 s for each step, which was too short: `servers_2gbit` alone needs 85 s.
+
+- `incident_cold`, `incident_warm`, `servers_10gbit` and the storm with `--cold-cache` did not finish. Whether they would have is unknown. The warm reference for the last, 1 GB of `postgres` on a disk at 2 Gb/s, took 3.8 s.
+- `lone_database` finished 10 of 20 runs, five at a time, which kept about 25 cores busy. The three worst (10.7, 15.1 and 21.9%) were among the first four to finish on the new machine.
+  Probably the encoding budget takes starved JVMs for a slow codec. It was not examined.
