@@ -48,8 +48,13 @@ class WitnessIT {
                 south.write(0, BLOCK);
             }
             CompletableFuture<Void> heldWrite = north.writeAsync(0, BLOCK);
-            assertThat(cluster.runCustody("status").stdout())
-                    .contains("from north: unreachable", "it has revoked the lease of north", "held without a lease");
+            // Each node asks the witness once a second, so the answering one may not have heard of the revocation yet.
+            Operator.awaitCondition("status explains the hold")
+                    .untilAsserted(() -> assertThat(cluster.runCustody("status").stdout())
+                            .contains(
+                                    "from north: unreachable",
+                                    "it has revoked the lease of north",
+                                    "held without a lease"));
 
             restartEmptyWitnessForNorthAlone();
             runLocalCommand("witness", "heal");

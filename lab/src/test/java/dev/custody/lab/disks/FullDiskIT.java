@@ -161,15 +161,19 @@ class FullDiskIT {
 
     private void pauseMirrorWhileStandbyIsFull(TestGroup active) throws Exception {
         List<LocalNode> standbyNodes = cluster.getLocalCluster().listNodes(NORTH);
-        for (LocalNode node : standbyNodes) {
-            volumes.leaveFreeBytes(node, RESERVED_BYTES + 4 * MIB);
+        // A store that is short of space frees up to 40 MiB of its own log and bulk files, which can admit one round.
+        boolean isMirrored = true;
+        for (int round = 0; round < 2 && isMirrored; round++) {
+            for (LocalNode node : standbyNodes) {
+                volumes.leaveFreeBytes(node, RESERVED_BYTES + 4 * MIB);
+            }
+            active.appendData(24 * MIB);
+            isMirrored = cluster.runCustody("group", "wait", "orders", "--for", "mirrored", "--timeout", "10s")
+                            .exitCode()
+                    == 0;
         }
 
-        active.appendData(24 * MIB);
-
-        assertThat(cluster.runCustody("group", "wait", "orders", "--for", "mirrored", "--timeout", "10s")
-                        .exitCode())
-                .isNotZero();
+        assertThat(isMirrored).isFalse();
         assertThat(cluster.getGroupStatus("orders").required("lag_seconds").asDouble())
                 .isPositive();
         for (LocalNode node : standbyNodes) {

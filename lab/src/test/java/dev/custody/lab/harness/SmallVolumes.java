@@ -53,10 +53,12 @@ public final class SmallVolumes implements AfterEachCallback {
         }
     }
 
-    /** Measures again if the node takes more than {@code freeBytes} between the measurement and the allocation. */
+    /** Extends any earlier filler. Measures again if the node takes more than {@code freeBytes} between the measurement and the allocation. */
     public void leaveFreeBytes(LocalNode node, long freeBytes) {
         Operator.awaitCondition("the filler is allocated").untilAsserted(() -> {
-            long fillerBytes = Files.getFileStore(node.dataDirectory()).getUsableSpace() - freeBytes;
+            long fillerBytes = getFillerFile(node).toFile().length()
+                    + Files.getFileStore(node.dataDirectory()).getUsableSpace()
+                    - freeBytes;
             cluster.runProgram(
                             "fallocate",
                             "--length",
