@@ -103,10 +103,26 @@ Depth 1 omits 0.3.0's fourth run, which had a fifth of its usual rate.
 - The work before this entry, flow control among it, did cost large writes about a tenth more CPU. The buffers more than recover that.
 - The extended log costs no measurable CPU here. It does take space: the cluster ended with 3.9 GB, against 2.9 before it and 2.5 in 0.3.0. The first series had eight disks, and
   this machine's disk slows down after about 15 GB of new files, so that may have been its cause. This series has too few disks to tell.
-- **Depth 1 is probably slower**: 0.90, 0.94 and 0.86 of the rate, in the same direction as the first series. It has no known commit. The second step does not touch a write of 4 KiB, so its row shows the
+- **Depth 1 looked slower**: 0.90, 0.94 and 0.86 of the rate, in the same direction as the first series. It has no known commit. The second step does not touch a write of 4 KiB, so its row shows the
   noise, up to 15%, and each range's median ratio is only 1.05 to 1.08. Nothing was reverted.
 
-Not run: the same on tmpfs, with a longer warm-up and the CPU time of each thread, which would separate the compiler and background work from the write's path.
+A further series had 30 s of warm-up for each row, six turns of 2 s, and a quieter host, which withheld 0.35 vCPUs while 8.4 were busy. The CPU times are medians.
+
+| Build | Depth 1: writes a second, in order | CPU ms; of it shards, compiler | Forwarded sequential: median MB/s (range) | CPU ms per MiB |
+|---|---|---|---|---|
+| 0.3.0, tmpfs | 1,586, 1,262, 1,362, 1,294, 1,341, 1,238 | 0.91; 0.70, 0.04 | 467 (437 to 476) | 6.7 |
+| d6721372e, tmpfs | 1,390, 1,135, 1,252, 1,256, 1,322, 1,310 | 0.99; 0.75, 0.04 | 390 (369 to 401) | 7.7 |
+| 797a5a346, tmpfs | 978, 1,041, 1,152, 1,333, 1,338, 1,349 | 1.05; 0.79, 0.06 | 600 (552 to 646) | 6.2 |
+| 0.3.0, disk | 743, 713, 744, 746, 877, 834 | 1.58; 0.94, 0.06 | 438 (424 to 448) | 7.2 |
+| 797a5a346, disk | 831, 673, 749, 796, 771, 740 | 1.77; 1.04, 0.13 | 455 (410 to 471) | 7.0 |
+
+The threads' shares are means.
+
+- Forwarded writes did fall, to 0.83, before this entry's changes. The commits since then raise them 1.54 times on tmpfs. On the disk little of that remains, and the background threads take 2.1 ms per MiB
+  instead of 1.2; on tmpfs they take 1.0 instead of 1.7. That was not investigated.
+- The depth-1 rate is within 0.3.0's range on the disk. On tmpfs it is lower for three rounds and then equal, which suggests unfinished compilation or folds after the warm-up.
+- The extra CPU time at depth 1 is real. The shards' loops take 0.09 to 0.10 ms more for each write, half of it from before d6721372e, and the compiler 0.02 to 0.07 ms. Reading the path showed
+  several small additions, such as fair queues, credit per group and the combiner's task, and no extra thread hand-off. It was not profiled.
 
 ## What is left
 
