@@ -106,6 +106,8 @@ testPage('keeps the last copy if the other one is deleted while the dialog is op
 
 testPage('restores nothing in place that the other region takes over under the dialog', 'backups', async (page) => {
   await cluster.runCommand('failover', 'orders', '--to', 'north', '--yes');
+  // Until its next poll, the page would offer the restore in south.
+  await page.reload();
   await openBackup(page);
   await findButton(page, 'Restore in place…').click();
   await waitForText(page, 'north would accept this');
