@@ -263,7 +263,7 @@ A script sampled each machine's CPU, network, disk and threads every second. All
 - **One starved machine set the end of both incompressible runs.** In the first, five of the last six groups had a replica on a node with 2.5 cores stolen, which received 55 MB/s. Replacing it and a second one did not help: in
   the last run another had 2.6 stolen, and held all of the last six. 0.3.0 had a machine with 2.0 stolen, and kept the link full for 15 s.
 - **That does not explain the last run's tail.** From 40 s on the job gained only about 0.1 GB, and two groups ended at 86 and 125 s. The starved node meanwhile received 20 to 50 MB/s, over 2 GB in all, and wrote as much. Its peers had disconnected from it 31 times
-  with "receives no data" (2 times in the first run, never with 0.3.0), and it had logged lost payloads. It completed no rebuild in that time. Repeated payloads and a catch-up that goes before the resync are guesses. To reproduce it, limit one losing node's CPU time.
+  with "receives no data" (2 times in the first run, never with 0.3.0), and it had logged lost payloads. It completed no rebuild in that time. [Its own entry](bugs/storm-with-a-starved-node.md) has the likely cause.
 - **The balancer ran during every storm of 0.4.0.** Between the heal and the end, the losing region completed 1,467, 426, 520 and 1,393 replica copies, and 0 with 0.3.0. A move needs a gain of 5% of the mean load, which the arriving deltas exceed in a
   nearly empty region. About nine tenths were idle groups, and some went to the starved node. Their cost was not isolated.
 - **The range of the remaining time held in 2 of 33, 5 of 13, 15 of 40 and 3 of 48 samples.** It was mostly too low, by up to 1.7 to 3.7 times, and in the last run also 33 times too high. The forecast gives each transfer the fastest one's rate

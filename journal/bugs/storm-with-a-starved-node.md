@@ -69,6 +69,28 @@ The symptom is a constant `transferred_bytes` on idle nodes. A pause of the proc
 | Never drop | Each restart of a transfer adds a window to the heap (04683c5b) |
 | Probe after 2 s | A probe overtakes a relayed chunk on a slow path, which costs a rewind and suspends the entry node for 30 s |
 
+The measured change, which is not applied:
+
+```diff
+diff --git a/service/src/main/java/dev/custody/group/delta/ChunkReceiver.java b/service/src/main/java/dev/custody/group/delta/ChunkReceiver.java
+index 3f95d9a0b..94ac35644 100644
+--- a/service/src/main/java/dev/custody/group/delta/ChunkReceiver.java
++++ b/service/src/main/java/dev/custody/group/delta/ChunkReceiver.java
+@@ -117,6 +117,12 @@ final class ChunkReceiver {
+         sequencer.advanceTime(nowMillis);
+         if (nowMillis - lastStagingMillis > COMMIT_TIMEOUT_MILLIS) {
+             // They count as lost. Otherwise each new start would add a window of chunks while the group cannot commit.
++            Arrival dropped = waitingArrivals.stream().filter(arrival -> arrival.chunk().endAddress() > arrival.chunk().startAddress()).reduce((_, next) -> next).orElse(null);
++            UnloggedChunk last = dropped == null ? null : findLastUnloggedChunk(dropped.chunk().delta());
++            if (dropped != null && last != null) {
++                var offer = new Arrival(dropped.peerNode(), dropped.chunk().withoutPayload());
++                last.dependentActions.add(() -> acknowledgeAfterCommit(offer, last.arrival.chunk().endAddress(), true));
++            }
+             waitingArrivals.clear();
+         }
+         waitMeter.recordState(WaitReason.STAGING_BUDGET, waitingArrivals.size());
+```
+
 ## Other findings
 
 These rest on reading and the logs. Their cost was not isolated.
