@@ -170,3 +170,12 @@ A model that wrote none of these changes read them, and ran none. All three are 
 | `WitnessIT` (3c82a25d) | It waits for the status that explains the hold | As strict. One output must still contain all three texts, and the held write must still fail. Each node asks the witness once a second, so the old test required more than the product promises. That cause was read, not measured |
 | `FullDiskIT`, `SmallVolumes` (3c82a25d) | If the full standby mirrors the 24 MiB, its volumes are filled again and the check is repeated once | As strict for a standby that ignores its reserve, which fails both rounds at the old limits. In 2 of the author's 3 instrumented runs, the nodes freed 20 to 38 MiB of their own files, and 28 to 53 MiB stayed free. A violation in the first round alone would now pass; asserting the free space after a mirrored round would detect it |
 | `SequentialWriter.verifyPrefix` (3b8b25a9) | The overload benchmark's audit accepts base data behind the prefix | Identical for a disk without a base. With one, each range must equal the next write or its base, so a gap, a torn write, a lost base block and stray data all fail. Every changed block differs from its base, so no base counts as a write |
+
+## Fifth review: c134ee49
+
+A model that did not write the change read it, and did not run it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The console's `backup.test.js` | It reloads the page before its check | As strict. It does not check that an open tab refreshes by itself |
+| `ResyncPriorityIT` | None | It failed once on an overloaded machine and passed afterwards. The cause is unknown, so it is in the known issues |
