@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,7 @@ class ChunkRelayTest {
     private PairFixture pair;
     private long sentBytes;
     private int ackCount;
+    private int relayedCount;
 
     @BeforeEach
     void startResync() {
@@ -137,6 +139,55 @@ class ChunkRelayTest {
         checkResyncCompletes();
 
         assertThat(sharings.getLast().nodes()).hasSize(2).doesNotContain(nodeName);
+    }
+
+    /** The primary drops its waiting chunks after 10 s, and the late commits inflate the path's latency. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 4})
+    void resendsDroppedChunksAsSoonAsCommitsResume(long seed) {
+        startResync(seed);
+        pauseCommits(Duration.ofSeconds(30));
+
+        assertThat(measureLongestAcknowledgementGap()).isLessThan(Duration.ofSeconds(2));
+        checkResyncCompletes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3, 4})
+    void detectsALostRelayedChunkInBoundedTimeAfterSlowCommits(long seed) {
+        startResync(seed);
+        pair.north
+                .region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof RelayedChunk && ++relayedCount == 1);
+        pauseCommits(Duration.ofSeconds(9));
+
+        assertThat(measureLongestAcknowledgementGap()).isLessThan(Duration.ofSeconds(6));
+        assertThat(relayedCount).isPositive();
+        checkResyncCompletes();
+    }
+
+    private void pauseCommits(Duration duration) {
+        var store = pair.listFollowers(pair.north).getFirst().getProcess().store();
+        store.setBacklogged(true);
+        pair.scheduler.runFor(duration);
+        store.setBacklogged(false);
+    }
+
+    /** Runs until the group is mirrored. */
+    private Duration measureLongestAcknowledgementGap() {
+        List<Long> ackMillis = new ArrayList<>(List.of(pair.scheduler.getTimeMillis()));
+        pair.link.setDropFilter(message -> {
+            if (message instanceof ChunkAcknowledgement) {
+                ackMillis.add(pair.scheduler.getTimeMillis());
+            }
+            return false;
+        });
+        pair.awaitMirrored(pair.south, PairFixture.GROUP_NAME);
+        return Duration.ofMillis(IntStream.range(1, ackMillis.size())
+                .mapToLong(index -> ackMillis.get(index) - ackMillis.get(index - 1))
+                .max()
+                .orElseThrow());
     }
 
     /** Reads from a former follower, whose blocks came from shared payloads. */

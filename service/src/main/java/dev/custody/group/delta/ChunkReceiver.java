@@ -58,7 +58,11 @@ final class ChunkReceiver {
         void sendState(String peerNode, Delta delta);
     }
 
-    private record Arrival(String peerNode, DeltaChunk chunk) {}
+    private record Arrival(String peerNode, DeltaChunk chunk) {
+        Arrival withoutPayload() {
+            return new Arrival(peerNode, chunk.withoutPayload());
+        }
+    }
 
     /** A chunk on its way to the replicas. {@code dependentActions} run once it is logged. */
     private static final class UnloggedChunk {
@@ -116,8 +120,7 @@ final class ChunkReceiver {
     void advance(long nowMillis) {
         sequencer.advanceTime(nowMillis);
         if (nowMillis - lastStagingMillis > COMMIT_TIMEOUT_MILLIS) {
-            // They count as lost. Otherwise each new start would add a window of chunks while the group cannot commit.
-            waitingArrivals.clear();
+            dropWaitingChunks();
         }
         waitMeter.recordState(WaitReason.STAGING_BUDGET, waitingArrivals.size());
     }
@@ -125,6 +128,23 @@ final class ChunkReceiver {
     /** Called when the primary stops, after which no chunk is logged. */
     void stop() {
         budget.releaseBytes();
+    }
+
+    /**
+     * Otherwise each new start would add a window of chunks while the group cannot commit. The sender learns of the gap
+     * with the next commit, so it resends nothing before that.
+     */
+    private void dropWaitingChunks() {
+        waitingArrivals.stream()
+                .filter(arrival ->
+                        arrival.chunk().endAddress() > arrival.chunk().startAddress())
+                .filter(arrival -> findLastUnloggedChunk(arrival.chunk().delta()) != null)
+                .reduce((_, later) -> later)
+                .ifPresent(dropped -> {
+                    sequencer.breakRound(dropped.chunk().round());
+                    acknowledgeAcceptedChunks(dropped.withoutPayload(), true);
+                });
+        waitingArrivals.clear();
     }
 
     /** Offers a chunk only when no held one can be staged, so that the sequencer judges it by the current address. */
@@ -160,20 +180,25 @@ final class ChunkReceiver {
                         chunk.endAddress(),
                         grantCredit(chunk),
                         sequencer.getDecodeMillis()));
-        lastOffer = new Arrival(arrival.peerNode(), chunk.withoutPayload());
+        lastOffer = arrival.withoutPayload();
         long stagedAddress = getAcceptedAddress(delta);
         if (chunk.payload().isCompressed() && chunk.endAddress() > stagedAddress) {
             sendFeedback(arrival, new PlainChunkRequest(chunk.groupId(), delta.targetId(), chunk.round()));
         }
         boolean gap = !sequencer.offerChunk(chunk, stagedAddress);
         if (gap || chunk.endAddress() <= stagedAddress) {
-            Arrival offer = lastOffer;
-            UnloggedChunk last = findLastUnloggedChunk(delta);
-            if (last == null) {
-                acknowledgeAfterCommit(offer, stagedAddress, gap);
-            } else {
-                last.dependentActions.add(() -> acknowledgeAfterCommit(offer, stagedAddress, gap));
-            }
+            acknowledgeAcceptedChunks(lastOffer, gap);
+        }
+    }
+
+    /** Answers {@code offer} once the chunks that have been accepted so far are committed. */
+    private void acknowledgeAcceptedChunks(Arrival offer, boolean gap) {
+        long acceptedAddress = getAcceptedAddress(offer.chunk().delta());
+        UnloggedChunk last = findLastUnloggedChunk(offer.chunk().delta());
+        if (last == null) {
+            acknowledgeAfterCommit(offer, acceptedAddress, gap);
+        } else {
+            last.dependentActions.add(() -> acknowledgeAfterCommit(offer, acceptedAddress, gap));
         }
     }
 
@@ -234,7 +259,7 @@ final class ChunkReceiver {
     private void logChunk(UnloggedChunk unlogged) {
         DeltaChunk chunk = unlogged.arrival.chunk();
         Delta delta = chunk.delta();
-        var offer = new Arrival(unlogged.arrival.peerNode(), chunk.withoutPayload());
+        Arrival offer = unlogged.arrival.withoutPayload();
         if (unlogged.equals(unloggedChunks.peek())) {
             unloggedChunks.remove();
             if (!target.isAcceptable(delta, false) || target.getStagedAddress(delta) != chunk.startAddress()) {

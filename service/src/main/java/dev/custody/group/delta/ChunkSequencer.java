@@ -82,8 +82,7 @@ public final class ChunkSequencer {
         }
         if (chunk.payload().isCompressed()
                 || (chunk.startAddress() != stagedAddress && !mayPrecedeMissingChunks(chunk, stagedAddress))) {
-            brokenRound = chunk.round();
-            dropChunks();
+            breakRound(chunk.round());
             return false;
         }
         DeltaChunk replaced = chunksByStartAddress.put(chunk.startAddress(), chunk);
@@ -102,6 +101,12 @@ public final class ChunkSequencer {
             }
         }
         return null;
+    }
+
+    /** Records that a chunk of {@code round} is lost, so that no further one of it is staged. */
+    void breakRound(long round) {
+        brokenRound = round;
+        dropChunks();
     }
 
     /** Frees the chunks of a sender that has gone. */

@@ -39,6 +39,9 @@ public final class DeltaTransfer implements Flow {
     private static final long PROBE_INTERVAL_MILLIS = 2_000;
     private static final long FAILED_ENTRY_PROBE_INTERVAL_MILLIS = 500;
 
+    /** The stall timeout includes commits, but a probe only has to follow a relayed chunk to the primary. */
+    private static final long MAX_RELAY_MILLIS = 5_000;
+
     /** What to send: the changes between two retained layers, of which the second holds {@code target}. */
     public record Plan(
             UUID groupId, Delta delta, long baseLayerId, long targetLayerId, Snapshot target, String peerNode) {
@@ -300,7 +303,7 @@ public final class DeltaTransfer implements Flow {
         }
         boolean isUsable = entryNodes.contains(nodeName) && link.isReachable(nodeName);
         return isUsable
-                ? silentMillis >= Math.max(PROBE_INTERVAL_MILLIS, path.getStallTimeoutMillis())
+                ? silentMillis >= Math.clamp(path.getStallTimeoutMillis(), PROBE_INTERVAL_MILLIS, MAX_RELAY_MILLIS)
                 : silentMillis >= FAILED_ENTRY_PROBE_INTERVAL_MILLIS;
     }
 
@@ -318,7 +321,6 @@ public final class DeltaTransfer implements Flow {
         duplicates.setAcknowledgedAddress(stagedAddress);
         remainingBlockCount = Math.max(0, remainingBlockCount - acknowledgeChunks(stagedAddress));
         if (sharesPayloads) {
-
             entryNodes = acknowledgement.entryNodes();
         }
         SentChunk oldest = window.findOldestChunk();
