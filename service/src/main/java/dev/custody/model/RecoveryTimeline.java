@@ -1,6 +1,9 @@
 package dev.custody.model;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,24 +31,27 @@ public record RecoveryTimeline(
      *
      * @param startMillis when the wait for {@code start_after} ended
      * @param readyMillis when all managed servers were first ready together
-     * @param pendingHooks those that were configured at {@code readyMillis}, and have not succeeded since
+     * @param pendingHooks those that were configured when {@code hostsDigest} was set, and have not succeeded since
      * @param notes the results of waits and hooks that did not simply succeed
+     * @param hostsDigest identifies the managed servers and their hosts, as they last were when all were ready
      */
     public record Startup(
             @Wire(1) @Stored("startMillis") @Nullable Long startMillis,
             @Wire(2) @Stored("readyMillis") @Nullable Long readyMillis,
             @Wire(3) @Stored("pendingHooks") List<String> pendingHooks,
-            @Wire(4) @Stored("notes") List<String> notes) {
-        private static final Startup NONE = new Startup(null, null, List.of(), List.of());
+            @Wire(4) @Stored("notes") List<String> notes,
+            @Wire(5) @Stored("hostsDigest") @Nullable UUID hostsDigest) {
+        private static final Startup NONE = new Startup(null, null, List.of(), List.of(), null);
         private static final int MAX_NOTE_COUNT = 4;
         private static final int MAX_NOTE_LENGTH = 400;
 
         public Startup withStart(long timeMillis) {
-            return new Startup(timeMillis, readyMillis, pendingHooks, notes);
+            return new Startup(timeMillis, readyMillis, pendingHooks, notes, hostsDigest);
         }
 
-        public Startup withReadiness(long timeMillis, List<String> hookNames) {
-            return new Startup(startMillis, timeMillis, hookNames, notes);
+        /** Keeps the time of the first readiness. */
+        public Startup withReadiness(long timeMillis, List<String> hookNames, UUID newHostsDigest) {
+            return new Startup(startMillis, requireNonNullElse(readyMillis, timeMillis), hookNames, notes, newHostsDigest);
         }
 
         public Startup withoutHook(String hookName) {
@@ -53,7 +59,7 @@ public record RecoveryTimeline(
                     startMillis,
                     readyMillis,
                     pendingHooks.stream().filter(name -> !name.equals(hookName)).toList(),
-                    notes);
+                    notes, hostsDigest);
         }
 
         /** Keeps the newest notes. */
@@ -65,7 +71,7 @@ public record RecoveryTimeline(
                     startMillis,
                     readyMillis,
                     pendingHooks,
-                    List.copyOf(newNotes.subList(Math.max(0, newNotes.size() - MAX_NOTE_COUNT), newNotes.size())));
+                    List.copyOf(newNotes.subList(Math.max(0, newNotes.size() - MAX_NOTE_COUNT), newNotes.size())), hostsDigest);
         }
     }
 

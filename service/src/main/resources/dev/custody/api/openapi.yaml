@@ -1494,6 +1494,7 @@ components:
         ready_millis: {type: [integer, 'null'], format: int64}
         pending_hooks: {type: array, items: {type: string}}
         notes: {type: array, items: {type: string}}
+        hosts_digest: {type: [string, 'null'], format: uuid}
     ServerCondition.State:
       type: string
       enum: [pending, failed, crashed, paused, stopped, unknown, waiting, blocked]

@@ -344,6 +344,44 @@ class OrderedRecoveryTest {
     }
 
     @Test
+    void runsTheHooksAgainOnceAServerIsReadyOnAnotherHost() {
+        createTiers(1);
+        String requestId = submitJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER));
+        awaitJob(pair.north, requestId);
+        pair.scheduler.runUntil("the first hook has run", () -> !listHookRuns().isEmpty(), Duration.ofMinutes(1));
+        var findTimeline = new GroupRequest.FindTimeline(requestId);
+        Long readyMillis =
+                pair.south.awaitReply(OTHER, findTimeline).timeline().startup().readyMillis();
+        List<String> announcedHosts = new ArrayList<>();
+        hostsByRegion.get("south").values().forEach(host -> host.commands.hookResult = () -> {
+            assertThat(listReadyGroups("south")).contains(OTHER);
+            announcedHosts.add(host.commands.hookRuns.getLast().event().hosts().get("main"));
+            return CompletableFuture.completedFuture(Optional.empty());
+        });
+        List<String> idleHosts = hostsByRegion.get("south").entrySet().stream()
+                .filter(entry -> entry.getValue().listAdoptedInstances().isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
+
+        for (String host : idleHosts) {
+            GroupSpec spec = pair.south.awaitDetail(OTHER).spec();
+            List<ServerSpec> servers = List.of(
+                    spec.servers().getFirst().withHost("south", host),
+                    spec.servers().getLast());
+            pair.south.awaitReply(OTHER, new GroupRequest.ApplySpec(spec.withServers(OTHER, servers), false));
+            pair.scheduler.runFor(Duration.ofMinutes(1));
+        }
+
+        assertThat(announcedHosts).isNotEmpty().isEqualTo(idleHosts);
+        assertThat(pair.south
+                        .awaitReply(OTHER, findTimeline)
+                        .timeline()
+                        .startup()
+                        .readyMillis())
+                .isEqualTo(readyMillis);
+    }
+
+    @Test
     void serverThatIsManagedLaterIsNoPartOfAnEarlierTakeover() {
         createTiers(1);
         String name = PairFixture.GROUP_NAME;

@@ -22,7 +22,9 @@ import dev.custody.model.Names;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RecoveryTimeline.Startup;
 import dev.custody.model.ServerCondition;
+import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.UUID;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -75,10 +77,10 @@ public final class ServerStartup {
         Startup startup = timeline.startup();
         if (startup.startMillis() == null) {
             awaitDependencies(timeline);
-        } else if (startup.readyMillis() == null) {
-            if (servers.hasManagedServers() && servers.areServersReady()) {
-                logStartup(timeline, startup.withReadiness(getTimeMillis(), hooks.listHookNames()), null);
-            }
+        } else if (servers.hasManagedServers() && !digestHosts().equals(startup.hostsDigest()) && servers.areServersReady()) {
+            // The success of a run that names the former hosts must not count.
+            hookRunner.cancelRuns();
+            logStartup(timeline, startup.withReadiness(getTimeMillis(), hooks.listHookNames(), digestHosts()), null);
         } else if (!startup.pendingHooks().isEmpty()) {
             hookRunner.advance(timeline);
         }
@@ -237,6 +239,10 @@ public final class ServerStartup {
         } else if (context.getProposed().findActiveTimeline() == null) {
             logStartup(timeline, timeline.startup(), null);
         }
+    }
+
+    private UUID digestHosts() {
+        return UUID.nameUUIDFromBytes(servers.mapHosts().toString().getBytes(StandardCharsets.UTF_8));
     }
 
     private void endWait() {
