@@ -51,7 +51,8 @@ public record RecoveryTimeline(
 
         /** Keeps the time of the first readiness. */
         public Startup withReadiness(long timeMillis, List<String> hookNames, UUID newHostsDigest) {
-            return new Startup(startMillis, requireNonNullElse(readyMillis, timeMillis), hookNames, notes, newHostsDigest);
+            return new Startup(
+                    startMillis, requireNonNullElse(readyMillis, timeMillis), hookNames, notes, newHostsDigest);
         }
 
         public Startup withoutHook(String hookName) {
@@ -59,7 +60,8 @@ public record RecoveryTimeline(
                     startMillis,
                     readyMillis,
                     pendingHooks.stream().filter(name -> !name.equals(hookName)).toList(),
-                    notes, hostsDigest);
+                    notes,
+                    hostsDigest);
         }
 
         /** Keeps the newest notes. */
@@ -71,7 +73,8 @@ public record RecoveryTimeline(
                     startMillis,
                     readyMillis,
                     pendingHooks,
-                    List.copyOf(newNotes.subList(Math.max(0, newNotes.size() - MAX_NOTE_COUNT), newNotes.size())), hostsDigest);
+                    List.copyOf(newNotes.subList(Math.max(0, newNotes.size() - MAX_NOTE_COUNT), newNotes.size())),
+                    hostsDigest);
         }
     }
 

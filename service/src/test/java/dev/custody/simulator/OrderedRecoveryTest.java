@@ -353,11 +353,15 @@ class OrderedRecoveryTest {
         Long readyMillis =
                 pair.south.awaitReply(OTHER, findTimeline).timeline().startup().readyMillis();
         List<String> announcedHosts = new ArrayList<>();
-        hostsByRegion.get("south").values().forEach(host -> host.commands.hookResult = () -> {
-            assertThat(listReadyGroups("south")).contains(OTHER);
-            announcedHosts.add(host.commands.hookRuns.getLast().event().hosts().get("main"));
-            return CompletableFuture.completedFuture(Optional.empty());
-        });
+        hostsByRegion
+                .get("south")
+                .values()
+                .forEach(host -> host.commands.hookResult = () -> {
+                    assertThat(listReadyGroups("south")).contains(OTHER);
+                    announcedHosts.add(
+                            host.commands.hookRuns.getLast().event().hosts().get("main"));
+                    return CompletableFuture.completedFuture(Optional.empty());
+                });
         List<String> idleHosts = hostsByRegion.get("south").entrySet().stream()
                 .filter(entry -> entry.getValue().listAdoptedInstances().isEmpty())
                 .map(Map.Entry::getKey)

@@ -24,8 +24,8 @@ import dev.custody.model.RecoveryTimeline.Startup;
 import dev.custody.model.ServerCondition;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
-import java.util.UUID;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +77,9 @@ public final class ServerStartup {
         Startup startup = timeline.startup();
         if (startup.startMillis() == null) {
             awaitDependencies(timeline);
-        } else if (servers.hasManagedServers() && !digestHosts().equals(startup.hostsDigest()) && servers.areServersReady()) {
+        } else if (servers.hasManagedServers()
+                && !digestHosts().equals(startup.hostsDigest())
+                && servers.areServersReady()) {
             // The success of a run that names the former hosts must not count.
             hookRunner.cancelRuns();
             logStartup(timeline, startup.withReadiness(getTimeMillis(), hooks.listHookNames(), digestHosts()), null);
