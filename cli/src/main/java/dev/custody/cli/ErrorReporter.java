@@ -3,6 +3,7 @@ package dev.custody.cli;
 import dev.custody.api.model.ApiError;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.IncompleteException;
+import dev.custody.control.RegionException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -52,7 +53,7 @@ public final class ErrorReporter {
             case CommandException exception -> printError(exception, exception.getExitCode());
             case IncompleteException _, TimeoutException _ -> printError(failure, ExitCode.INCOMPLETE);
             case InterruptedException _ -> printError("interrupted", ExitCode.INCOMPLETE);
-            case ApiException _, IllegalArgumentException _, IOException _, UncheckedIOException _ ->
+            case ApiException _, RegionException _, IllegalArgumentException _, IOException _, UncheckedIOException _ ->
                 printError(failure, ExitCode.ERROR);
             default -> {
                 stderr.print("error: unexpected failure: ");
