@@ -210,6 +210,7 @@ public sealed interface MirrorMessage extends Message {
      *
      * @param gap the sender must continue from {@code stagedAddress}
      * @param entryNodes the nodes for the {@link PayloadSharing} of further chunks
+     * @param creditBytes what the transfer may keep uncommitted, uncompressed, beyond its bandwidth-delay product
      */
     @Wire(12)
     record ChunkAcknowledgement(
@@ -218,6 +219,7 @@ public sealed interface MirrorMessage extends Message {
             @Wire(3) long round,
             @Wire(4) long stagedAddress,
             @Wire(5) boolean gap,
-            @Wire(15) List<String> entryNodes)
+            @Wire(15) List<String> entryNodes,
+            @Wire(16) long creditBytes)
             implements ChunkFeedback {}
 }

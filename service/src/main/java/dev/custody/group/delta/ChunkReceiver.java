@@ -67,10 +67,12 @@ final class ChunkReceiver {
     /** A chunk on its way to the replicas. {@code dependentActions} run once it is logged. */
     private static final class UnloggedChunk {
         final Arrival arrival;
+        final CommitCredit.StagedChunk staging;
         final List<Runnable> dependentActions = new ArrayList<>();
 
-        UnloggedChunk(Arrival arrival) {
+        UnloggedChunk(Arrival arrival, CommitCredit.StagedChunk staging) {
             this.arrival = arrival;
+            this.staging = staging;
         }
     }
 
@@ -79,6 +81,7 @@ final class ChunkReceiver {
     private final Target target;
     private final ChunkSequencer sequencer;
     private final StagingBudget.Share budget;
+    private final CommitCredit commitCredit = new CommitCredit();
     private final WaitMeter waitMeter;
 
     /** Their receipts wait too, so that a store that is behind slows the senders as a slow link would. */
@@ -235,9 +238,11 @@ final class ChunkReceiver {
             return false;
         }
         BlockBatch blocks = chunk.payload().blocks();
-        var unlogged = new UnloggedChunk(new Arrival(offer.peerNode(), chunk));
-        unloggedChunks.add(unlogged);
         lastStagingMillis = context.getLoop().getMonotonicMillis();
+        var unlogged = new UnloggedChunk(
+                new Arrival(offer.peerNode(), chunk),
+                commitCredit.recordStaging(lastStagingMillis, blocks.getByteCount()));
+        unloggedChunks.add(unlogged);
         budget.addBytes(blocks.getByteCount());
         if (unloggedChunks.size() == 1
                 && !chunk.bypassesLog()
@@ -268,6 +273,10 @@ final class ChunkReceiver {
             } else {
                 context.propose(target.createCommand(chunk), chunk.payload().blocks());
                 if (chunk.completed() == null) {
+                    CommitCredit.StagedChunk staging = unlogged.staging;
+                    context.getLog()
+                            .runAfterCommit(() ->
+                                    commitCredit.recordCommit(context.getLoop().getMonotonicMillis(), staging));
                     acknowledgeAfterCommit(offer, chunk.endAddress(), false);
                     unlogged.dependentActions.forEach(Runnable::run);
                 } else {
@@ -295,7 +304,8 @@ final class ChunkReceiver {
                         chunk.round(),
                         stagedAddress,
                         gap,
-                        log.listEntryNodes())));
+                        log.listEntryNodes(),
+                        commitCredit.getCreditBytes())));
     }
 
     private void sendFeedback(Arrival arrival, ChunkFeedback feedback) {

@@ -318,6 +318,7 @@ public final class DeltaTransfer implements Flow {
 
     private void handleAcknowledgement(ChunkAcknowledgement acknowledgement) {
         long stagedAddress = acknowledgement.stagedAddress();
+        window.setCommitCredit(acknowledgement.creditBytes());
         duplicates.setAcknowledgedAddress(stagedAddress);
         remainingBlockCount = Math.max(0, remainingBlockCount - acknowledgeChunks(stagedAddress));
         if (sharesPayloads) {

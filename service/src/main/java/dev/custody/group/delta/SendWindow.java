@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * committed it, but the region's only until its receipt, so that slow commits are not taken for a slow link.
  */
 final class SendWindow {
-    /** What a transfer may have uncommitted beyond its bandwidth-delay product. It bounds what a crash makes it resend. */
-    private static final long MAX_QUEUED_BYTES = 56 << 20;
-
     private static final long RATE_INTERVAL_MILLIS = 250;
 
     /** The last chunk can exceed the window. */
@@ -50,6 +47,7 @@ final class SendWindow {
     private final RateEstimator receipts = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final RateEstimator uncompressedReceipts = new RateEstimator(RATE_INTERVAL_MILLIS);
     private long unacknowledgedBytes;
+    private long commitCreditBytes = CommitCredit.INITIAL_BYTES;
     private long unreceivedBytes;
     private long receivedBytes;
     private double compressionRatio = 1;
@@ -95,6 +93,11 @@ final class SendWindow {
     void setCredit(ChunkCredit newCredit) {
         ownCredit = newCredit;
         path.recordCredit(creditClass, newCredit);
+    }
+
+    /** See {@link CommitCredit}. */
+    void setCommitCredit(long creditBytes) {
+        commitCreditBytes = creditBytes;
     }
 
     /** A transfer can wait long for its turn, while others bring newer credit. */
@@ -147,7 +150,7 @@ final class SendWindow {
         long delayMillis = scheduler.getLinkStatus().delayMillis();
 
         long uncompressedLinkBytes = (long) (getCurrentBytesPerSecond() * compressionRatio * delayMillis / 1000);
-        long maxUnacknowledgedBytes = MAX_QUEUED_BYTES + uncompressedLinkBytes;
+        long maxUnacknowledgedBytes = commitCreditBytes + uncompressedLinkBytes;
         long linkWindowBytes = (long) ((computeMaxUnreceivedBytes() - unreceivedBytes) * compressionRatio);
         long stripeWindowBytes = (long) (path.getStripes().getAvailableBytes() * compressionRatio);
         return Math.min(

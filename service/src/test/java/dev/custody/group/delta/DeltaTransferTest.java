@@ -166,7 +166,8 @@ class DeltaTransferTest {
         }
         receiverLink.send(
                 "north-1",
-                new ChunkAcknowledgement(GROUP_ID, TARGET.id(), chunk.round(), stagedAddress, gap, List.of()));
+                new ChunkAcknowledgement(
+                        GROUP_ID, TARGET.id(), chunk.round(), stagedAddress, gap, List.of(), CommitCredit.MAX_BYTES));
     }
 
     private void awaitCompletion() {

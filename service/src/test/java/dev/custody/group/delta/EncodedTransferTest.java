@@ -159,7 +159,8 @@ class EncodedTransferTest {
         }
         receiverLink.send(
                 "north-1",
-                new ChunkAcknowledgement(GROUP_ID, TARGET.id(), chunk.round(), stagedAddress, false, List.of()));
+                new ChunkAcknowledgement(
+                        GROUP_ID, TARGET.id(), chunk.round(), stagedAddress, false, List.of(), CommitCredit.MAX_BYTES));
     }
 
     private ChangedBlocks createLayers(SimulatedEventLoop loop) {

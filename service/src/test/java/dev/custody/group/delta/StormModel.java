@@ -278,6 +278,7 @@ final class StormModel {
         private final Queue<SendWindow.SentChunk> arrivals = new ArrayDeque<>();
         private final Map<Long, SendWindow.SentChunk> heldChunksByStartAddress = new HashMap<>();
         private final RateEstimator commits = new RateEstimator(30_000);
+        private final CommitCredit commitCredit = new CommitCredit();
         private final Precedence precedence;
         private long endMicros;
         private long committedBytes;
@@ -380,11 +381,12 @@ final class StormModel {
                 int byteCount = chunk.byteCount();
                 stagedAddress = chunk.endAddress();
                 uncommittedBytes += byteCount;
+                CommitCredit.StagedChunk staging = commitCredit.recordStaging(scheduler.getTimeMillis(), byteCount);
                 replicas.get(1)
                         .enqueueChunk(
                                 this,
                                 byteCount,
-                                () -> replicas.get(2).enqueueChunk(this, byteCount, () -> commitChunk(chunk)));
+                                () -> replicas.get(2).enqueueChunk(this, byteCount, () -> commitChunk(chunk, staging)));
             }
         }
 
@@ -403,12 +405,15 @@ final class StormModel {
             });
         }
 
-        private void commitChunk(SendWindow.SentChunk chunk) {
+        private void commitChunk(SendWindow.SentChunk chunk, CommitCredit.StagedChunk staging) {
+            commitCredit.recordCommit(scheduler.getTimeMillis(), staging);
+            long creditBytes = commitCredit.getCreditBytes();
             uncommittedBytes -= chunk.byteCount();
             committedBytes += chunk.byteCount();
             commits.addBytes(scheduler.getTimeMillis(), chunk.byteCount());
             stageChunks();
             runAfterPropagation(() -> {
+                window.setCommitCredit(creditBytes);
                 window.acknowledgeChunks(chunk.endAddress());
                 sender.flows().recordCommit(this, chunk.byteCount());
                 if (chunk.endAddress() == totalBytes) {
