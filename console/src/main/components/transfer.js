@@ -1,5 +1,5 @@
 import { h } from 'preact';
-import { formatBytes, formatCount, formatDurationRange, formatNumber } from '../model/format.js';
+import { abbreviateNames, formatBytes, formatCount, formatDurationRange, formatNumber } from '../model/format.js';
 import { Facts, Notice } from './basics.js';
 
 /**
@@ -56,6 +56,12 @@ export function TransferProgress({ progress, state }) {
         Notice,
         { tone: 'danger', title: `The surviving region cannot be reached for ${formatCount(cutCount, 'group')}.` },
         'The transfers continue when the link is back.',
+      ),
+    progress.stalled_groups.length > 0 &&
+      h(
+        Notice,
+        { tone: 'warning', title: `Stalled: ${abbreviateNames(progress.stalled_groups)}` },
+        'The time left is unknown until data arrives again.',
       ),
     progress.unavailable_group_count > 0 &&
       h(

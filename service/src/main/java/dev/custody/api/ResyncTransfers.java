@@ -10,6 +10,7 @@ import dev.custody.group.rpc.GroupRequest.GetResyncProgress;
 import dev.custody.mirror.link.CompletionForecast;
 import dev.custody.mirror.link.CompletionRange;
 import dev.custody.mirror.link.DeltaBacklog;
+import dev.custody.mirror.link.MeasuredBounds;
 import dev.custody.mirror.link.RateHistory;
 import dev.custody.model.Outcome;
 import dev.custody.model.Reprotection;
@@ -58,9 +59,8 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                 calls.callGroups(outcomes.keySet(), _ -> request, GroupCalls.QUERY_TIMEOUT);
         Map<String, ResyncProgress> known = cache.completeReplies(job.getRequestId(), replies, startMillis);
         known.keySet().retainAll(outcomes.keySet());
-        // The others are done, and a later resync has replaced what they recorded of this one.
         List<ResyncProgress> groups = known.entrySet().stream()
-                .filter(entry -> entry.getValue().begun() || outcomes.get(entry.getKey()) != Outcome.DONE)
+                .filter(entry -> isCurrent(entry.getValue(), outcomes.get(entry.getKey())))
                 .map(Map.Entry::getValue)
                 .toList();
         int completedCount = known.size()
@@ -70,11 +70,19 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                 .mapToLong(ResyncProgress::ceilingBytesPerSecond)
                 .max()
                 .orElse(1);
-        CompletionRange range = completedCount > 0
-                        && completedCount == outcomes.size()
-                        && groups.stream().noneMatch(ResyncTransfers::needsDelta)
-                ? new CompletionRange(0, 0)
-                : estimateRange(groups, intervalSeconds, readMonotonicMillis() - startMillis);
+        List<String> stalledGroups = replies.entrySet().stream()
+                .filter(entry -> isCurrent(entry.getValue(), outcomes.get(entry.getKey()))
+                        && isStalled(entry.getValue(), intervalSeconds))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+        // Nothing bounds the time of a group that is stalled, cut off or unknown.
+        boolean isBounded = !known.isEmpty()
+                && known.size() == outcomes.size()
+                && stalledGroups.isEmpty()
+                && countPeerUnreachable(groups) == 0;
+        CompletionRange range =
+                isBounded ? estimateRange(groups, intervalSeconds, readMonotonicMillis() - startMillis) : null;
         return new JobProgress(
                 job.getRequestId(),
                 job.priorities().jobPriority(),
@@ -88,12 +96,26 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
                         .computeTypicalBytesPerSecond(intervalSeconds),
                 linkBytesPerSecond,
                 (double) linkBytesPerSecond / ceilingBytesPerSecond,
-                range == null ? null : range.computeLikelySeconds(),
+                range == null ? null : range.likelySeconds(),
                 range == null ? null : range.minSeconds(),
                 range == null ? null : range.maxSeconds(),
                 job.groups().size() - outcomes.size(),
                 countPeerUnreachable(groups),
+                stalledGroups,
                 JobViews.mapByGroupName(job, job.priorities().byGroupIndex()));
+    }
+
+    /** Any other group is done, and a later resync has replaced what it recorded of this one. */
+    private static boolean isCurrent(ResyncProgress group, @Nullable Outcome outcome) {
+        return group.begun() || outcome != Outcome.DONE;
+    }
+
+    /** In a job's first seconds, an empty history shows no stall. */
+    private static boolean isStalled(ResyncProgress group, int intervalSeconds) {
+        return group.reprotection() == Reprotection.BLOCKED
+                || (intervalSeconds >= MeasuredBounds.RECENT_SECONDS
+                        && group.reprotection() != Reprotection.PEER_UNREACHABLE
+                        && describeTransfer(group).isStalled());
     }
 
     private static int countPeerUnreachable(List<ResyncProgress> groups) {
@@ -105,9 +127,8 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
     /** The replies are up to {@code queryMillis} old, which is seconds if the query waited for an unavailable group. */
     private static @Nullable CompletionRange estimateRange(
             List<ResyncProgress> groups, int intervalSeconds, long queryMillis) {
-        if (groups.stream().noneMatch(ResyncTransfers::needsDelta) || countPeerUnreachable(groups) > 0) {
-            // The groups that remain have not answered, or cannot proceed.
-            return null;
+        if (groups.stream().noneMatch(ResyncTransfers::needsDelta)) {
+            return new CompletionRange(0, 0, 0);
         }
         CompletionRange range = CompletionRange.predictRange(
                 groups.stream()
@@ -122,10 +143,12 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
         return !group.complete() || group.reprotection() == Reprotection.CATCHING_UP;
     }
 
+    /** A delta that the survivor has not reported is not waiting for the link. */
     private static CompletionForecast.Transfer describeTransfer(ResyncProgress group) {
         return new CompletionForecast.Transfer(
                 requireNonNullElse(
-                        group.backlog(), DeltaBacklog.createWithoutWrites(group.totalBytes() - group.receivedBytes())),
+                        group.backlog(),
+                        DeltaBacklog.createWithoutWrites(group.totalBytes() - group.receivedBytes(), true)),
                 group.dataHistory(),
                 group.nodes());
     }

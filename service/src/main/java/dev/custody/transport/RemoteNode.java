@@ -17,6 +17,10 @@ import org.slf4j.LoggerFactory;
 
 /** One shard's connections with one other node: the control and bulk ones that it dials, and those that it accepts. */
 final class RemoteNode {
+    /** Heartbeats are small and have their own thread, so they pass in both cases. */
+    private static final String STALL_CAUSES =
+            "either node may be overloaded, or the path may drop large packets (wrong MTU)";
+
     private static final Logger LOG = LoggerFactory.getLogger(RemoteNode.class);
 
     private final ShardLoops loops;
@@ -160,7 +164,10 @@ final class RemoteNode {
         }
         failedDialTicks = hasNodeHeartbeats && !controlDialer.isConnected() ? failedDialTicks + 1 : 0;
         if (failedDialTicks == Ticks.BULK_STALL_TIMEOUT && scope == Transport.Scope.REGION) {
-            LOG.warn("cannot connect to node {} although its heartbeats arrive; check the MTU and the firewall", name);
+            LOG.warn(
+                    "cannot connect to node {} although its heartbeats arrive; a firewall may block it, {}",
+                    name,
+                    STALL_CAUSES);
         }
         acceptedConnections.removeIf(connection -> !connection.isOpen());
         acceptedConnections.forEach(connection -> connection.handleTick(remoteSilentTicks));
@@ -172,14 +179,17 @@ final class RemoteNode {
         if (scope == Transport.Scope.LINK
                 && (bulkStallTicks > 0 || bulkDialers.stream().anyMatch(Dialer::isStalled))) {
             if (bulkStallTicks++ == 0) {
-                LOG.warn("dialing node {} again: it answers heartbeats but receives no data; check the MTU", name);
+                LOG.warn("dialing node {} again: it answers heartbeats but confirms no data; {}", name, STALL_CAUSES);
             }
             // The regions still exchange messages, and closing the control connection would look like a cut.
             bulkDialers.stream().filter(Dialer::isStalled).forEach(Dialer::closeChannels);
         }
         if (bulkDialers.stream().anyMatch(Dialer::isStalled)) {
             if (hasNodeHeartbeats) {
-                LOG.warn("disconnecting from node {}: it answers heartbeats but receives no data; check the MTU", name);
+                LOG.warn(
+                        "disconnecting from node {}: it answers heartbeats but confirms no data; {}",
+                        name,
+                        STALL_CAUSES);
             }
             controlDialer.closeChannels();
             dialControl();

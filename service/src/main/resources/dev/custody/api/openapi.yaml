@@ -1643,11 +1643,12 @@ components:
         bytes_per_second: {type: integer, format: int64}
         link_bytes_per_second: {type: integer, format: int64, description: After compression}
         link_utilization: {type: number, description: That rate as a fraction of link_rate}
-        remaining_seconds: {type: [number, 'null'], description: Until the last group is protected; the geometric mean of the next two. Null without a steady rate or if group_count is 0}
+        remaining_seconds: {type: [number, 'null'], description: The likely time until the last group is protected. Null without a steady rate; while a group is stalled or cut off or has never answered; and if group_count is 0}
         min_remaining_seconds: {type: [number, 'null'], description: The lower end of the expected range. Null if remaining_seconds is}
         max_remaining_seconds: {type: [number, 'null'], description: Its upper end}
         excluded_group_count: {type: integer, description: The job's other groups; they ended without standing down}
         peer_unreachable_group_count: {type: integer, description: The unprotected groups that cannot reach the survivor}
+        stalled_groups: {type: array, items: {type: string}, description: The groups that are blocked or have stored nothing for 5 seconds although they do not wait for the link}
         priority_by_group: {type: object, additionalProperties: {type: integer}}
     JobView:
       type: object

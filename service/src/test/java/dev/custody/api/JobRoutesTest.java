@@ -294,6 +294,18 @@ class JobRoutesTest {
     }
 
     @Test
+    void blockedGroupLeavesNoRemainingTime() {
+        standDownGroups(true);
+        api.region.getGroup("a").reprotection = Reprotection.PROTECTED;
+        api.region.getGroup("b").reprotection = Reprotection.BLOCKED;
+
+        JobProgress progress = api.get("/v1/jobs/r1/progress", JobProgress.class);
+
+        assertThat(progress.stalledGroups()).containsExactly("b");
+        assertThat(progress.maxRemainingSeconds()).isNull();
+    }
+
+    @Test
     void resyncRunsUntilItsLastGroupIsProtected() {
         standDownGroups(true);
         api.region.getGroup("a").reprotection = Reprotection.PROTECTED;

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.custody.api.model.JobProgress;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.Output;
+import dev.custody.model.NameLists;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -35,15 +36,18 @@ record TransferReport(Map<String, JobProgress> progressByRegion) {
             return "nothing to transfer";
         }
         String bytes = formatBytes(progress.transferredBytes()) + " of " + formatBytes(progress.totalBytes());
+        String stall = progress.stalledGroups().isEmpty()
+                ? ""
+                : ", stalled: " + NameLists.abbreviateNames(progress.stalledGroups());
         if (progress.completedGroupCount() == progress.groupCount()) {
-            return bytes;
+            return bytes + stall;
         }
         return "%s, %s/s, %d%% of the link%s"
                 .formatted(
                         bytes,
                         formatBytes(progress.bytesPerSecond()),
                         Math.round(100 * progress.linkUtilization()),
-                        formatRemainingTime(progress.minRemainingSeconds(), progress.maxRemainingSeconds()));
+                        formatRemainingTime(progress.minRemainingSeconds(), progress.maxRemainingSeconds()) + stall);
     }
 
     private static String formatRemainingTime(@Nullable Double minSeconds, @Nullable Double maxSeconds) {

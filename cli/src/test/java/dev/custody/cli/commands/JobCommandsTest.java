@@ -256,7 +256,8 @@ class JobCommandsTest {
     private JobView setJob(Reprotection reprotection, Outcome otherOutcome) {
         cluster.north.setHandler(
                 "/v1/jobs/" + REQUEST_ID + "/progress",
-                _ -> new JobProgress(REQUEST_ID, null, 2, 2, 0, 0, 0, 0, 0, 0, 0.0, 0.0, 0.0, 0, 0, Map.of()));
+                _ -> new JobProgress(
+                        REQUEST_ID, null, 2, 2, 0, 0, 0, 0, 0, 0, 0.0, 0.0, 0.0, 0, 0, List.of(), Map.of()));
         JobView job = createJob(
                 "north",
                 JobAction.RESYNC,

@@ -149,6 +149,14 @@ class PlanJobCommandsTest {
     }
 
     @Test
+    void namesStalledGroupsInsteadOfRemainingTime() {
+        cluster.north.setHandler(JOB_PATH + "/progress", _ -> createProgress(1, null, "a"));
+
+        assertThat(cluster.runCommand("job progress --region north", REQUEST_ID).stdout())
+                .endsWith("0% of the link, stalled: a\n");
+    }
+
+    @Test
     void reportsNoCompleteTransferForRefusedGroups() {
         cluster.north.setHandler(JOB_PATH + "/progress", _ -> createProgress(0, null));
 
@@ -187,7 +195,7 @@ class PlanJobCommandsTest {
         node.setHandler(JOB_PATH + "/cancel", _ -> job);
     }
 
-    private static JobProgress createProgress(int groupCount, Double remainingSeconds) {
+    private static JobProgress createProgress(int groupCount, Double remainingSeconds, String... stalledGroups) {
         return new JobProgress(
                 REQUEST_ID,
                 null,
@@ -204,6 +212,7 @@ class PlanJobCommandsTest {
                 remainingSeconds == null ? null : remainingSeconds * 2,
                 1 - groupCount,
                 0,
+                List.of(stalledGroups),
                 Map.of());
     }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param linkBytesPerSecond after compression
  * @param linkUtilization that rate as a fraction of the configured link rate
  * @param remainingSeconds the likely time within the range from {@code minRemainingSeconds} to {@code maxRemainingSeconds}.
- *     All three are null without a steady rate, and if no group has a transfer
+ *     All three are null without a steady rate, while a group is stalled, cut off or unknown, and if no group has a transfer
  * @param excludedGroupCount the job's groups that have no transfer, because they ended without standing down
  * @param peerUnreachableGroupCount the unprotected groups that cannot reach the survivor
+ * @param stalledGroups those that are blocked, or have stored nothing for 5 s although they do not wait for the link
  * @param priorityByGroup the groups that have a priority of their own within the job
  */
 public record JobProgress(
@@ -38,6 +40,7 @@ public record JobProgress(
         @Nullable Double maxRemainingSeconds,
         int excludedGroupCount,
         int peerUnreachableGroupCount,
+        List<String> stalledGroups,
         Map<String, Integer> priorityByGroup) {
     /** Sums one request's transfers to both regions. They run side by side, so the time and the link's use are the larger ones. */
     public static JobProgress mergeDirections(List<JobProgress> directions) {
@@ -63,6 +66,9 @@ public record JobProgress(
                 findLongerTime(other, JobProgress::maxRemainingSeconds),
                 excludedGroupCount + other.excludedGroupCount,
                 peerUnreachableGroupCount + other.peerUnreachableGroupCount,
+                Stream.concat(stalledGroups.stream(), other.stalledGroups.stream())
+                        .sorted()
+                        .toList(),
                 priorities);
     }
 

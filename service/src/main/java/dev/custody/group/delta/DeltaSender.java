@@ -106,7 +106,8 @@ public final class DeltaSender {
                 getRemainingBytes(),
                 Math.max(0, snapshotAgeMillis),
                 estimateUnsentBytes(),
-                maxAgeMillis);
+                maxAgeMillis,
+                transfer.isNodeLimited());
     }
 
     /** Returns the data of an incomplete delta that the peer's branch holds. */

@@ -135,6 +135,10 @@ public final class DeltaTransfer implements Flow {
         return remainingBlockCount * BLOCK_BYTES;
     }
 
+    boolean isNodeLimited() {
+        return scheduler.isNodeLimited(this);
+    }
+
     SendWindow getWindow() {
         return window;
     }

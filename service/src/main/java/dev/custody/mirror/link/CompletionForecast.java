@@ -31,11 +31,20 @@ public final class CompletionForecast {
     public record Transfer(DeltaBacklog backlog, RateHistory history, List<String> nodes) {
         /** For a group without writers, on unknown nodes. */
         public Transfer(long remainingBytes, RateHistory history) {
-            this(DeltaBacklog.createWithoutWrites(remainingBytes), history, List.of());
+            this(DeltaBacklog.createWithoutWrites(remainingBytes, false), history, List.of());
         }
 
         long getRemainingBytes() {
             return backlog.remainingBytes();
+        }
+
+        boolean isNodeLimited() {
+            return backlog.isNodeLimited() && getRemainingBytes() > 0;
+        }
+
+        /** Returns whether nothing has committed lately, although the transfer does not wait for the link. */
+        public boolean isStalled() {
+            return isNodeLimited() && history.countBytes(MeasuredBounds.RECENT_SECONDS) == 0;
         }
     }
 

@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The times between which a set of transfers is expected to end. A {@link CompletionForecast} assumes that the recent rate
- * holds. The range covers the two measurable reasons why it may not: the remaining data compresses differently, and the
- * rate is already changing. journal/job-estimate.md has the constants' evidence.
+ * holds. The range covers the measurable reasons why it may not: the remaining data compresses differently, the rate is
+ * already changing, and the {@link MeasuredBounds} of the nodes are wider. journal/job-estimate.md has the constants' evidence.
  */
-public record CompletionRange(double minSeconds, double maxSeconds) {
+public record CompletionRange(double minSeconds, double likelySeconds, double maxSeconds) {
     /** The forecast's own error with incompressible data on a full link. */
     private static final double FORECAST_ERROR_FACTOR = 1.2;
 
@@ -34,7 +34,7 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
      */
     public record Sample(CompletionForecast.Transfer transfer, Arrivals arrivals, boolean isResyncing) {}
 
-    /** Returns null if the last {@code intervalSeconds} give no rate that can be extrapolated. */
+    /** Returns null if the last {@code intervalSeconds} give no rate that can be extrapolated, or a transfer is stalled. */
     public static @Nullable CompletionRange predictRange(List<Sample> samples, int intervalSeconds) {
         List<CompletionForecast.Transfer> transfers =
                 samples.stream().map(Sample::transfer).toList();
@@ -45,7 +45,11 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
         double newerRateRatio =
                 (double) total.countBytes(newerSeconds) / newerSeconds * intervalSeconds / committedBytes;
         Double seconds = CompletionForecast.predictSeconds(transfers, intervalSeconds);
+        var bounds = new MeasuredBounds(transfers, intervalSeconds);
+        double maxNodeSeconds = FORECAST_ERROR_FACTOR * bounds.computeMaxSeconds();
         if (seconds == null
+                || Double.isInfinite(maxNodeSeconds)
+                || transfers.stream().anyMatch(CompletionForecast.Transfer::isStalled)
                 || newerRateRatio == 0
                 || Math.abs(measureQueueChange(samples, intervalSeconds))
                         > Math.max(MIN_QUEUE_CHANGE_BYTES, MAX_QUEUE_CHANGE_RATIO * committedBytes)) {
@@ -58,20 +62,21 @@ public record CompletionRange(double minSeconds, double maxSeconds) {
         double driftFactor = Math.max(newerRateRatio, 1 / newerRateRatio);
         // Costs scale the time only while the link is the limit, which is unknown, so the range includes both cases.
         double errorFactor = FORECAST_ERROR_FACTOR * driftFactor;
+        double minFactor = Math.min(1 / errorFactor, costShift / costFactor / FORECAST_ERROR_FACTOR);
+        double maxFactor =
+                Math.max(errorFactor, costShift * Math.min(costFactor, 1 / meanCost) * FORECAST_ERROR_FACTOR);
         return new CompletionRange(
-                seconds * Math.min(1 / errorFactor, costShift / costFactor / FORECAST_ERROR_FACTOR),
-                seconds
-                        * Math.max(
-                                errorFactor, costShift * Math.min(costFactor, 1 / meanCost) * FORECAST_ERROR_FACTOR));
-    }
-
-    /** Returns the geometric mean, whose worst relative error within the range is the lowest. */
-    public double computeLikelySeconds() {
-        return Math.sqrt(minSeconds * maxSeconds);
+                Math.min(seconds * minFactor, bounds.computeMinSeconds()),
+                // The geometric mean has the lowest worst relative error.
+                seconds * Math.sqrt(minFactor * maxFactor),
+                Math.max(seconds * maxFactor, maxNodeSeconds));
     }
 
     public CompletionRange subtractSeconds(double elapsedSeconds) {
-        return new CompletionRange(Math.max(0, minSeconds - elapsedSeconds), Math.max(0, maxSeconds - elapsedSeconds));
+        return new CompletionRange(
+                Math.max(0, minSeconds - elapsedSeconds),
+                Math.max(0, likelySeconds - elapsedSeconds),
+                Math.max(0, maxSeconds - elapsedSeconds));
     }
 
     /** Returns by how many bytes the data that has arrived and not committed has grown. */

@@ -105,6 +105,11 @@ public final class FlowScheduler {
         meter.recordCommit(flow, loop.getMonotonicMillis(), byteCount);
     }
 
+    /** Returns whether {@code flow} has rarely waited for link credit in the last seconds, so that its rate is its nodes'. */
+    public boolean isNodeLimited(Flow flow) {
+        return meter.isNodeLimited(flow);
+    }
+
     public void handleFlowChange() {
         sendTask.scheduleRun();
         if (!isReportScheduled) {

@@ -57,6 +57,16 @@ public record RateHistory(@Wire(1) List<Long> buckets) {
         return median > 0 ? median : countBytes(seconds) / seconds;
     }
 
+    /** Returns the highest mean of two consecutive seconds. One second would show the bursts in which chunks commit. */
+    double computePeakBytesPerSecond() {
+        return IntStream.range(0, buckets.size())
+                        .mapToLong(start -> IntStream.range(start, start + 2 * BUCKETS_PER_SECOND)
+                                .mapToLong(this::getBytes)
+                                .sum())
+                        .reduce(0, Math::max)
+                / 2.0;
+    }
+
     long countBytes(int seconds) {
         return IntStream.range(0, seconds * BUCKETS_PER_SECOND)
                 .mapToLong(this::getBytes)

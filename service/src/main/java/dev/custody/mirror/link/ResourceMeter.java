@@ -24,15 +24,31 @@ final class ResourceMeter {
     /** A flow without a commit for this long is stalled or queued, and reserves nothing. */
     private static final long RESERVATION_TIMEOUT_MILLIS = 2_000;
 
+    private static final double CREDIT_WAIT_SMOOTHING_MILLIS = 2_000;
+
+    /** A flow that has had the link to itself for about 3 s falls below this. */
+    private static final double MAX_NODE_LIMITED_WAIT_RATIO = 0.25;
+
     private static final class Registration {
         private final List<String> resources;
         private final long startMillis;
         private long progressMillis;
+        private long sampleMillis;
+
+        /** The smoothed fraction of the time for which the flow has waited for link credit. */
+        private double creditWaitRatio = 1;
 
         Registration(List<String> resources, long startMillis) {
             this.resources = resources;
             this.startMillis = startMillis;
             this.progressMillis = startMillis;
+            this.sampleMillis = startMillis;
+        }
+
+        void recordCreditWait(boolean isWaiting, long nowMillis) {
+            double weight = Math.min(1, (nowMillis - sampleMillis) / CREDIT_WAIT_SMOOTHING_MILLIS);
+            creditWaitRatio += weight * ((isWaiting ? 1 : 0) - creditWaitRatio);
+            sampleMillis = nowMillis;
         }
     }
 
@@ -65,6 +81,11 @@ final class ResourceMeter {
         registrations.remove(flow);
     }
 
+    boolean isNodeLimited(Flow flow) {
+        Registration registration = registrations.get(flow);
+        return registration != null && registration.creditWaitRatio < MAX_NODE_LIMITED_WAIT_RATIO;
+    }
+
     void recordCommit(Flow flow, long nowMillis, long byteCount) {
         Registration registration = registrations.get(flow);
         if (registration == null || byteCount == 0) {
@@ -95,6 +116,8 @@ final class ResourceMeter {
         commitsByResource.forEach((resource, commits) -> loadsByResource.put(
                 resource, new ResourceLoad(resource, 0, 0, commits.getBytesPerSecond(nowMillis), false)));
         for (Flow flow : flows) {
+            requireNonNull(registrations.get(flow))
+                    .recordCreditWait(flow.getSendableBytes() > 0 && flow.isReady(), nowMillis);
             long unsentBytes = TrafficClass.UNPROTECTED.includes(flow.getPrecedence()) ? flow.getUnsentBytes() : 0;
             boolean reserves = reservesResources(flow, nowMillis);
             if (unsentBytes > 0 || reserves) {

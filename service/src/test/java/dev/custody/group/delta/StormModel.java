@@ -1,7 +1,9 @@
 package dev.custody.group.delta;
 
 import dev.custody.mirror.MirrorMessage.ChunkCredit;
+import dev.custody.mirror.link.Arrivals;
 import dev.custody.mirror.link.CompletionForecast;
+import dev.custody.mirror.link.CompletionRange;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.Flow;
 import dev.custody.mirror.link.FlowScheduler;
@@ -28,12 +30,13 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.DoubleFunction;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The production scheduler and send windows, with flows that have no content. A chunk queues at its sender, at the link,
@@ -49,6 +52,15 @@ final class StormModel {
     enum Queueing {
         FIFO,
         FAIR
+    }
+
+    record Prediction(
+            double actualSeconds,
+            @Nullable Double forecastSeconds,
+            @Nullable CompletionRange range) {
+        boolean isCovered() {
+            return range != null && range.minSeconds() <= actualSeconds && actualSeconds <= range.maxSeconds();
+        }
     }
 
     private record Sender(SimulatedEventLoop loop, Network network, FlowScheduler flows, Server server) {}
@@ -124,29 +136,34 @@ final class StormModel {
         receivers.get(nodeIndex).stallEndMicros = scheduler.getTimeMicros() + duration.toNanos() / 1000;
     }
 
-    /** Returns the forecast's relative error in each second, from when a fifth has arrived until 5 s before the end. */
-    List<Double> measureForecastErrors() {
+    /** Returns the predictions of each second, from when a fifth has arrived until 5 s before the end. */
+    List<Prediction> recordPredictions(Runnable everySecond) {
         long totalBytes = flows.stream().mapToLong(flow -> flow.totalBytes).sum();
-        Map<Integer, Double> forecastsBySecond = new TreeMap<>();
+        List<DoubleFunction<Prediction>> predictions = new ArrayList<>();
         for (int seconds = 1; completionSeconds.size() < flows.size(); seconds++) {
+            everySecond.run();
             scheduler.runFor(Duration.ofSeconds(1));
             long committedBytes =
                     flows.stream().mapToLong(flow -> flow.committedBytes).sum();
             if (5 * committedBytes >= totalBytes) {
-                forecastsBySecond.put(
-                        seconds,
-                        CompletionForecast.predictSeconds(
-                                flows.stream()
-                                        .map(WindowedFlow::describeTransfer)
-                                        .toList(),
-                                Math.clamp(seconds / 2, 1, 30)));
+                predictions.add(predictEnd(seconds));
             }
         }
-        double endSeconds = completionSeconds.getLast();
-        return forecastsBySecond.entrySet().stream()
-                .filter(forecast -> endSeconds - forecast.getKey() >= 5)
-                .map(forecast -> forecast.getValue() / (endSeconds - forecast.getKey()) - 1)
+        return predictions.stream()
+                .map(prediction -> prediction.apply(completionSeconds.getLast()))
+                .filter(prediction -> prediction.actualSeconds() >= 5)
                 .toList();
+    }
+
+    /** The result takes the time at which the storm ended. */
+    private DoubleFunction<Prediction> predictEnd(int nowSeconds) {
+        int intervalSeconds = Math.clamp(nowSeconds / 2, 1, 30);
+        List<CompletionRange.Sample> samples =
+                flows.stream().map(flow -> flow.describeSample(intervalSeconds)).toList();
+        Double forecastSeconds = CompletionForecast.predictSeconds(
+                samples.stream().map(CompletionRange.Sample::transfer).toList(), intervalSeconds);
+        CompletionRange range = CompletionRange.predictRange(samples, intervalSeconds);
+        return endSeconds -> new Prediction(endSeconds - nowSeconds, forecastSeconds, range);
     }
 
     /** Returns each flow's time to completion in seconds, in ascending order. */
@@ -297,9 +314,18 @@ final class StormModel {
                     route.path().getLastCredit(window.getCreditClass()).link(), Integer.MAX_VALUE));
         }
 
-        CompletionForecast.Transfer describeTransfer() {
+        CompletionRange.Sample describeSample(int intervalSeconds) {
+            long recentBytes = commits.countRecentBytes(scheduler.getTimeMillis(), intervalSeconds * 1000L);
+            return new CompletionRange.Sample(
+                    describeTransfer(),
+                    new Arrivals(committedBytes, committedBytes, recentBytes, recentBytes),
+                    committedBytes < totalBytes);
+        }
+
+        private CompletionForecast.Transfer describeTransfer() {
             return new CompletionForecast.Transfer(
-                    DeltaBacklog.createWithoutWrites(totalBytes - committedBytes),
+                    DeltaBacklog.createWithoutWrites(
+                            totalBytes - committedBytes, sender.flows().isNodeLimited(this)),
                     RateHistory.fromEstimator(commits, scheduler.getTimeMillis()),
                     Stream.concat(Stream.of(sender.network().getLocalNode().name()), listPeerNodes().stream())
                             .toList());

@@ -2,6 +2,7 @@ package dev.custody.group.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.delta.StormModel.Prediction;
 import dev.custody.group.delta.StormModel.Queueing;
 import dev.custody.mirror.link.Precedence;
 import java.time.Duration;
@@ -50,10 +51,36 @@ class StormTest {
         var model = new StormModel(32, 1200 * MB, Queueing.FAIR, () -> random.nextLong(80, 270) * MB);
         startStorm(model, 30_000 * MB);
 
-        List<Double> errorRatios =
-                model.measureForecastErrors().stream().map(Math::abs).sorted().toList();
+        List<Double> errorRatios = model.recordPredictions(() -> {}).stream()
+                .map(prediction -> Math.abs(prediction.forecastSeconds() / prediction.actualSeconds() - 1))
+                .sorted()
+                .toList();
 
         assertThat(errorRatios.get(errorRatios.size() / 2)).as("median").isLessThan(0.2);
+    }
+
+    @Test
+    void boundsEndOfStormThatOneOverloadedNodeLimits() {
+        var model = new StormModel(32, 1200 * MB, Queueing.FAIR, () -> random.nextLong(80, 270) * MB);
+        startStorm(model, 10_000 * MB);
+
+        List<Prediction> predictions =
+                model.recordPredictions(() -> model.setReceiverRate(0, random.nextLong(5, 45) * MB));
+
+        assertThat(predictions.stream().filter(Prediction::isCovered).count())
+                .isGreaterThan(predictions.size() * 17L / 20);
+    }
+
+    @Test
+    void givesNoRangeWhileTransferIsStalledBesideRunningOne() {
+        var model = new StormModel(6, 1200 * MB, Queueing.FAIR, () -> 100 * MB);
+        model.startFlow(2_000 * MB, 0, List.of(0, 1, 2), RESYNC);
+        model.startFlow(100 * MB, 1, List.of(3, 4, 5), RESYNC);
+        model.stallReceiver(5, Duration.ofSeconds(60));
+
+        assertThat(model.recordPredictions(() -> {}))
+                .hasSizeGreaterThan(50)
+                .allMatch(prediction -> prediction.range() == null);
     }
 
     @Test

@@ -68,7 +68,12 @@ class CompletionForecastTest {
         """)
     void addsDeltasUntilSnapshotIsRecentEnough(long remainingMegabytes, long writeMegabytes, double expectedSeconds) {
         var backlog = new DeltaBacklog(
-                (100 + remainingMegabytes) * MB, remainingMegabytes * MB, 10_000, 10 * writeMegabytes * MB, 50_000);
+                (100 + remainingMegabytes) * MB,
+                remainingMegabytes * MB,
+                10_000,
+                10 * writeMegabytes * MB,
+                50_000,
+                false);
         var transfer = new Transfer(backlog, new RateHistory(Collections.nCopies(20, 5 * MB)), List.of());
 
         assertThat(CompletionForecast.predictSeconds(List.of(transfer), 5))

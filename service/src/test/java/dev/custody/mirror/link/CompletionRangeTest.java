@@ -23,7 +23,7 @@ class CompletionRangeTest {
     void isNarrowForIncompressibleDataAtSteadyRate() {
         CompletionRange range = predictRange(List.of(createRunningSample(1000 * MB, 1)));
 
-        assertThat(range.computeLikelySeconds()).isCloseTo(100, withinPercentage(1));
+        assertThat(range.likelySeconds()).isCloseTo(100, withinPercentage(1));
         assertThat(range.maxSeconds() / range.minSeconds()).isLessThan(1.5);
     }
 
@@ -83,6 +83,35 @@ class CompletionRangeTest {
 
         assertThat(predictRange(List.of(new Sample(new Transfer(1000 * MB, history), arrivals, true))))
                 .isNull();
+    }
+
+    @Test
+    void coversSlowTransferBesideFastOneOnSameNodes() {
+        assertThat(predictRange(List.of(
+                                createNodeLimitedSample(1000 * MB, 50 * MB), createNodeLimitedSample(200 * MB, MB)))
+                        .maxSeconds())
+                .isBetween(100.0, 150.0);
+    }
+
+    @Test
+    void coversTransferThatHasJustResumed() {
+        var history = new RateHistory(Collections.nCopies(4, 10 * MB));
+        var sample =
+                new Sample(new Transfer(200 * MB, history), new Arrivals(40 * MB, 40 * MB, 40 * MB, 40 * MB), true);
+
+        assertThat(predictRange(List.of(sample)).minSeconds()).isLessThanOrEqualTo(10);
+    }
+
+    private static Sample createNodeLimitedSample(long remainingBytes, long bucketBytes) {
+        int bucketCount = INTERVAL_SECONDS * RateHistory.BUCKETS_PER_SECOND;
+        long dataBytes = bucketCount * bucketBytes;
+        return new Sample(
+                new Transfer(
+                        DeltaBacklog.createWithoutWrites(remainingBytes, true),
+                        new RateHistory(Collections.nCopies(bucketCount, bucketBytes)),
+                        List.of("a", "b", "c")),
+                new Arrivals(dataBytes, dataBytes, dataBytes, dataBytes),
+                true);
     }
 
     private static CompletionRange predictRange(List<Sample> samples) {

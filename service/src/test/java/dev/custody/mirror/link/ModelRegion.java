@@ -116,7 +116,7 @@ final class ModelRegion {
 
         CompletionForecast.Transfer describeTransfer() {
             return new CompletionForecast.Transfer(
-                    DeltaBacklog.createWithoutWrites(totalBytes - deliveredBytes),
+                    DeltaBacklog.createWithoutWrites(totalBytes - deliveredBytes, shard.isNodeLimited(this)),
                     RateHistory.fromEstimator(deliveries, scheduler.getTimeMillis()),
                     List.of(sourceName));
         }
