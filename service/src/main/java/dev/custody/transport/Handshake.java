@@ -82,6 +82,10 @@ record Handshake(
                         .encodeBody());
     }
 
+    Handshake withPadding() {
+        return new Handshake(regionId, sender, receiverName, shardIndex, bulk, usesBulkLoop, new byte[PADDING_BYTES]);
+    }
+
     /** Returns why the node {@code localName} must refuse this handshake, or null if it may accept it. */
     @Nullable
     String findRefusal(@Nullable RegionIds regionIds, String localName) {

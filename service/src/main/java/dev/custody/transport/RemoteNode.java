@@ -241,15 +241,9 @@ final class RemoteNode {
             // Inside a region, a path that loses large packets must stay cut: each reconnection would stall writes
             // again.
             boolean isPadded = scope == Transport.Scope.REGION ? !isBulk : isBulk && bulkStallTicks > 0;
-            var handshake = new Handshake(
-                    regionIds.local(),
-                    localNode,
-                    name,
-                    shardIndex,
-                    isBulk,
-                    dialer.usesBulkLoop(),
-                    isPadded ? new byte[Handshake.PADDING_BYTES] : null);
-            dialer.dialTarget(new Dialer.Target(address, regionIds, handshake));
+            var handshake =
+                    new Handshake(regionIds.local(), localNode, name, shardIndex, isBulk, dialer.usesBulkLoop());
+            dialer.dialTarget(new Dialer.Target(address, regionIds, isPadded ? handshake.withPadding() : handshake));
         }
     }
 
