@@ -268,3 +268,14 @@ A script sampled each machine's CPU, network, disk and threads every second. All
   nearly empty region. About nine tenths were idle groups, and some went to the starved node. Their cost was not isolated.
 - **The range of the remaining time held in 2 of 33, 5 of 13, 15 of 40 and 3 of 48 samples.** It was mostly too low, by up to 1.7 to 3.7 times, and in the last run also 33 times too high. The forecast gives each transfer the fastest one's rate
   unless its own has been steady, and a starved node's is not. The range was tuned on one machine, where the link is the limit.
+
+## 0.4.0 before its release
+
+### Questions
+
+1. Does a region of 160 nodes and 10,000 groups work: idle CPU, connections, `group apply`, `status`, a node's failure, and are all caches current
+   within 3 s after ZooKeeper's leader is killed? 320 JVMs do not fit on one machine. Ten nodes on each of 32 machines should answer it.
+2. With the starved node's stall and the balancer fixed, is the incompressible storm on 32 + 32 machines as fast as with 0.3.0? Only real machines are starved and unequal.
+3. Is a destroyed node rebuilt three times as fast among 32 machines as among 8? On one machine all nodes share a disk.
+4. Do credits, repair, recovery points and the resync work together among 64 + 64 unequal nodes, while in each region one machine is destroyed and one loses power?
+   The script is first rehearsed on 5 + 5 small machines, because a power loss cannot be rehearsed on one.
