@@ -3,6 +3,7 @@ package dev.custody.lab.bench.storm;
 import static dev.custody.lab.local.LocalCluster.NORTH;
 import static dev.custody.lab.local.LocalCluster.SOUTH;
 
+import dev.custody.api.model.BackupView;
 import dev.custody.lab.bench.ParallelTasks;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.GroupWorkload;
@@ -132,10 +133,16 @@ final class LoadHost implements Closeable {
                 cluster.listBackupIds(listGroups(splitWorkloads), StormGroup::getLoserRegion);
         Map<String, List<String>> copyIdsByGroup =
                 cluster.listBackupIds(listGroups(splitWorkloads), StormGroup::survivorRegion);
+        Map<String, List<BackupView>> pointsByGroup =
+                parameters.recoveryPointIntervalMillis() == 0 || workloads.isEmpty()
+                        ? Map.of()
+                        : cluster.listRecoveryPoints(listGroups(workloads));
         List<ParallelTasks.Action> comparisons = new ArrayList<>();
         for (GroupWorkload workload : sortLargestFirst(workloads, GroupWorkload::survivorWrites)) {
             comparisons.add(() -> verifier.verifySurvivor(workload));
             comparisons.add(() -> verifier.verifyStandby(workload));
+            comparisons.add(() -> verifier.verifyRecoveryPoint(
+                    workload, pointsByGroup.getOrDefault(workload.group().name(), List.of())));
             if (workload.group().split()) {
                 String groupName = workload.group().name();
                 comparisons.add(() -> verifier.verifyBackup(

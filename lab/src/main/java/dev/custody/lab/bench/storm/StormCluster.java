@@ -15,6 +15,7 @@ import dev.custody.lab.bench.storm.workload.StormGroup;
 import dev.custody.lab.bench.storm.workload.StormParameters;
 import dev.custody.lab.local.LocalCluster;
 import dev.custody.lab.local.Polling;
+import dev.custody.model.Backup;
 import dev.custody.model.JobAction;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,6 +43,8 @@ final class StormCluster {
 
     /** Enough groups that a failed node is not mistaken for a cut. */
     private static final int LINK_PROBE_GROUP_COUNT = 32;
+
+    private static final int RETAINED_POINT_COUNT = 120;
 
     private final ClusterClient client;
     private final GroupOperations operations;
@@ -180,6 +183,17 @@ final class StormCluster {
                         BackupView::group, Collectors.mapping(BackupView::id, Collectors.toList())));
     }
 
+    /** Returns, by group name, the scheduled recovery points and their copies in both regions. */
+    Map<String, List<BackupView>> listRecoveryPoints(List<StormGroup> groups) {
+        return LocalCluster.REGIONS.stream()
+                .flatMap(region -> client
+                        .getRegion(region)
+                        .queryBackups(selectGroups(groups), null, false, Backup.Cause.SCHEDULE)
+                        .backups()
+                        .stream())
+                .collect(Collectors.groupingBy(BackupView::group));
+    }
+
     private void waitUntil(String problem, Polling.Condition condition) throws IOException {
         if (!Polling.waitUntil(timeout, POLL_INTERVAL, condition)) {
             throw new IncompleteException("timeout: " + problem);
@@ -197,6 +211,7 @@ final class StormCluster {
                         List.of(new GroupFile.Disk(
                                 StormParameters.formatDiskName(diskIndex), Long.toString(parameters.diskBytes())))))
                 .toList();
+        long pointIntervalMillis = parameters.recoveryPointIntervalMillis();
         return new GroupFile.Group(
                 parameters.formatGroupName(groupIndex),
                 LocalCluster.NORTH,
@@ -211,7 +226,10 @@ final class StormCluster {
                 // An older build refuses the key.
                 parameters.splitMirroring() ? null : false,
                 null,
-                null,
+                pointIntervalMillis == 0
+                        ? null
+                        : List.of(new GroupFile.Schedule(
+                                null, null, pointIntervalMillis, RETAINED_POINT_COUNT * pointIntervalMillis, null)),
                 null,
                 null);
     }

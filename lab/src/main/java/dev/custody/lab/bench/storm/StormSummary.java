@@ -30,6 +30,9 @@ final class StormSummary {
                 report.parameters().splitCount(),
                 report.parameters().groupCount());
         addRow("Verified", "%d disks of survivors, backups and standbys", report.verifiedDiskCount());
+        if (report.parameters().recoveryPointIntervalMillis() > 0) {
+            addRow("Verified recovery points", "%d", report.verifiedRecoveryPointCount());
+        }
         addProtectionRows(score);
         addServerRows(score);
         if (score.machine() != null) {

@@ -6,7 +6,10 @@ import dev.custody.lab.bench.storm.workload.GroupWorkload;
 import dev.custody.lab.bench.storm.workload.Side;
 import dev.custody.lab.bench.storm.workload.StormParameters;
 import java.io.IOException;
+import dev.custody.api.model.BackupView;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,6 +20,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Compares the copies of each group with the model, and collects the differences. Thread-safe. */
 final class StormVerifier {
     private static final String BACKUP_COPY = "backup copy";
+    private static final String RECOVERY_POINT = "recovery point";
+
+    /** Between a node and a load host. */
+    private static final Duration MAX_CLOCK_OFFSET = Duration.ofSeconds(1);
 
     private final Gateways gateways;
     private final StormParameters parameters;
@@ -24,6 +31,7 @@ final class StormVerifier {
     private final Queue<String> mismatches = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Integer> standbyWriteCounts = new ConcurrentHashMap<>();
     private final AtomicInteger diskCount = new AtomicInteger();
+    private final AtomicInteger recoveryPointCount = new AtomicInteger();
 
     StormVerifier(Gateways gateways, StormParameters parameters, ServerLogs logs) {
         this.gateways = gateways;
@@ -32,7 +40,7 @@ final class StormVerifier {
     }
 
     Verification getResult() {
-        return new Verification(mismatches.stream().sorted().toList(), standbyWriteCounts, diskCount.get());
+        return new Verification(mismatches.stream().sorted().toList(), standbyWriteCounts, diskCount.get(), recoveryPointCount.get());
     }
 
     void verifySurvivor(GroupWorkload workload) throws IOException {
@@ -81,6 +89,35 @@ final class StormVerifier {
         }
     }
 
+    /**
+     * Compares the survivor's first point after its servers started, if there is one, with a prefix of their writes. It
+     * reads the standby's copy if that is complete.
+     */
+    void verifyRecoveryPoint(GroupWorkload workload, List<BackupView> points) throws IOException {
+        WriteLog log = logs.getLog(Side.SURVIVOR, workload.group().index());
+        BackupView point = points.stream()
+                .filter(candidate -> candidate.region().equals(workload.group().survivorRegion())
+                        && log.countWritesBefore(computeEarliestNanos(candidate)) > 0)
+                .min(Comparator.comparingLong(BackupView::sealTimeMillis).thenComparing(BackupView::isOriginal))
+                .orElse(null);
+        if (point == null) {
+            return;
+        }
+        try (GroupDisks disks = gateways.openBackupDisks(workload.group(), point.storedIn(), point.id())) {
+            int prefixCount = findPrefix(
+                    disks,
+                    workload.survivorSchedule().listWrites(log.countWrites()),
+                    log.countWritesBefore(computeEarliestNanos(point)));
+            compareDisks(RECOVERY_POINT, disks, workload, Side.SURVIVOR, prefixCount);
+        }
+        recoveryPointCount.incrementAndGet();
+    }
+
+    /** Returns a time of {@link StormClock} at which {@code point} had not been taken yet. */
+    private static long computeEarliestNanos(BackupView point) {
+        return Duration.ofMillis(point.sealTimeMillis()).minus(MAX_CLOCK_OFFSET).toNanos();
+    }
+
     /** The last write of a prefix is never overwritten within it, so its content identifies the prefix. */
     private int findPrefix(GroupDisks disks, List<DiskWrite> writes, int minCount) throws IOException {
         int prefixCount = writes.size();
@@ -109,8 +146,8 @@ final class StormVerifier {
                 mismatches.add("%s %s: %s".formatted(copyName, disks.formatExportName(diskIndex), mismatch));
             }
         }
-        // The count must not depend on which copies happened to be complete at the cut.
-        if (parameters.awaitsCopies() || !copyName.equals(BACKUP_COPY)) {
+        // The count must not depend on which copies and points happened to exist at the cut.
+        if (!copyName.equals(RECOVERY_POINT) && (parameters.awaitsCopies() || !copyName.equals(BACKUP_COPY))) {
             diskCount.addAndGet(workload.group().diskCount());
         }
     }

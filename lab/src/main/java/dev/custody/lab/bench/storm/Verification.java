@@ -10,8 +10,9 @@ import java.util.Map;
  * @param mismatches the first difference in each disk that differs
  * @param standbyWriteCounts by group index, how many of the surviving side's scheduled writes the standby held
  * @param diskCount the disks compared, counting each copy
+ * @param recoveryPointCount the recovery points compared, whose disks are not in {@code diskCount}
  */
-record Verification(List<String> mismatches, Map<Integer, Integer> standbyWriteCounts, int diskCount) {
+record Verification(List<String> mismatches, Map<Integer, Integer> standbyWriteCounts, int diskCount, int recoveryPointCount) {
     static Verification mergePartitions(List<Verification> partitions) {
         Map<Integer, Integer> standbyWriteCounts = new HashMap<>();
         partitions.forEach(partition -> standbyWriteCounts.putAll(partition.standbyWriteCounts()));
@@ -20,6 +21,7 @@ record Verification(List<String> mismatches, Map<Integer, Integer> standbyWriteC
                         .flatMap(partition -> partition.mismatches().stream())
                         .toList(),
                 standbyWriteCounts,
-                partitions.stream().mapToInt(Verification::diskCount).sum());
+                partitions.stream().mapToInt(Verification::diskCount).sum(),
+ partitions.stream().mapToInt(Verification::recoveryPointCount).sum());
     }
 }

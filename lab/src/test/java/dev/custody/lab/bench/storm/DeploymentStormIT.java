@@ -35,6 +35,8 @@ class DeploymentStormIT {
         Future<?> servers = ParallelTasks.startTask(() -> runOnLoadHosts("serve"));
         Future<?> resync = ParallelTasks.startTask(() -> runPhase("resync", 0).assertSuccess());
         awaitFiles("serve-0-of-2.ready", "serve-1-of-2.ready", "resync-0-of-2.ready");
+        // Each group takes a point whose time is after its first write by more than the tolerated clock offset.
+        Polling.sleepFor(Duration.ofSeconds(7));
         cluster.getLocalCluster().killNodes(List.of("north-2", "south-3"));
         link.healLink();
         ParallelTasks.awaitTask(resync);
@@ -47,6 +49,7 @@ class DeploymentStormIT {
         JsonNode report = runPhase("report", 0).assertSuccess().parseJson();
         assertThat(report.required("verified").asBoolean()).isTrue();
         assertThat(report.required("verified_disk_count").asInt()).isEqualTo(3 * 20 + 2 * 10);
+        assertThat(report.required("verified_recovery_point_count").asInt()).isBetween(1, 12);
         assertThat(report.requiredAt("/score/link_limit/payload_bytes").asLong())
                 .isGreaterThan(8 << 20);
         assertThat(report.requiredAt("/score/fencing/last_refused_seconds").asDouble())
@@ -78,6 +81,7 @@ class DeploymentStormIT {
                 "--write-rate=500KB",
                 "--unsplit-write-rate=200KB",
                 "--loser-write-interval=200ms",
+                "--recovery-point-interval=5s",
                 "--timeout=5m",
                 "--json",
                 "--dir=" + cluster.getWorkingDirectory(),

@@ -97,7 +97,7 @@ class StormReportTest {
                         ESTIMATES,
                         List.of()),
                 new ServerLogs(Map.of(0, survivorLog), Map.of(0, loserLog), 110 * SECOND),
-                new Verification(List.of(), Map.of(0, standbyWriteCount), 6),
+                new Verification(List.of(), Map.of(0, standbyWriteCount), 6, 0),
                 null);
         return StormReport.evaluateStorm(generator, record, Map.of());
     }

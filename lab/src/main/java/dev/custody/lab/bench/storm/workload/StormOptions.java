@@ -118,6 +118,13 @@ public final class StormOptions {
     private boolean noSplitMirroring;
 
     @Option(
+            names = "--recovery-point-interval",
+            paramLabel = "DURATION",
+            defaultValue = "0s",
+            description = "Each group takes a recovery point at this interval, and one of them is verified. 0s: none.")
+    private Duration recoveryPointInterval;
+
+    @Option(
             names = "--write-rate",
             paramLabel = "SIZE",
             defaultValue = "0",
@@ -192,6 +199,7 @@ public final class StormOptions {
                 decisionDelay.toMillis(),
                 awaitsCopies,
                 !noSplitMirroring,
+                recoveryPointInterval.toMillis(),
                 writeBytesPerSecond,
                 unsplitWriteBytesPerSecond,
                 Objects.requireNonNullElse(writtenDisksPerGroup, maxDisksPerGroup),
