@@ -8,7 +8,9 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +34,7 @@ final class Dialer {
     private final List<QueuedFrame> queuedFrames = new ArrayList<>();
     private long queuedBytes;
     private int queueAgeTicks;
-    private int ticksUntilDial;
+    private long ticksSinceDial = Integer.MAX_VALUE;
     private @Nullable Connection connection;
 
     private record QueuedFrame(ByteBuf frame, Flow flow) {}
@@ -93,7 +95,7 @@ final class Dialer {
 
     /** See {@link Connection#handleTick}. */
     void handleTick(int remoteSilentTicks) {
-        ticksUntilDial = Math.max(0, ticksUntilDial - 1);
+        ticksSinceDial++;
         if (connection != null && connection.isOpen()) {
             connection.handleTick(remoteSilentTicks);
         }
@@ -107,40 +109,53 @@ final class Dialer {
      * A TLS handshake costs kilobytes, and overlapping ones can fill a slow link until no heartbeat passes. So no attempt
      * starts beside one whose TCP connection is established, which shows that the path is slow rather than cut.
      */
-    boolean isDialDue() {
+    boolean isDialDue(int nodeCount) {
         boolean isHandshaking = security.isEncrypted() && attempts.stream().anyMatch(Channel::isActive);
-        return !isConnected() && ticksUntilDial == 0 && !isHandshaking;
+        return !isConnected() && ticksSinceDial >= Ticks.computeDialInterval(nodeCount) && !isHandshaking;
     }
 
     void dialTarget(Target target) {
-        ticksUntilDial = Ticks.DIAL_INTERVAL;
+        ticksSinceDial = 0;
         Bootstrap bootstrap = channelLoop.createBootstrap();
         if (scope == Transport.Scope.REGION) {
             CongestionControl.configureForRegion(bootstrap);
         }
         ChannelFuture connecting = bootstrap
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        security.secureDialedChannel(channel);
-                        HandshakeReader.initializeChannel(channel, reply -> {
-                            channel.config().setAutoRead(false);
-                            loop.runOnLoop(() -> finishHandshake(channel, target, reply));
-                        });
-                    }
-                })
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(Handshake.TIMEOUT_MILLIS))
+                .handler(new ChannelInboundHandlerAdapter())
                 .connect(target.address());
         Channel channel = connecting.channel();
-        connecting.addListener(_ -> {
-            if (connecting.isSuccess()) {
-                channel.writeAndFlush(Frames.encodeFrame(target.handshake().encodeBody()));
-            }
-        });
         // A socket that could not be created, for lack of descriptors, has no channel to track.
         if (!connecting.isDone() || connecting.isSuccess()) {
             attempts.add(channel);
             channel.closeFuture().addListener(_ -> loop.runOnLoop(() -> attempts.remove(channel)));
         }
+        connecting.addListener(_ -> {
+            if (connecting.isSuccess()) {
+                loop.runOnLoop(this::closeUnconnectedAttempts);
+                startHandshake(channel, target);
+            }
+        });
+    }
+
+    /** After a heal the retransmitted SYNs of all attempts succeed, and each would cost both nodes a TLS handshake. */
+    private void closeUnconnectedAttempts() {
+        List.copyOf(attempts).stream().filter(attempt -> !attempt.isActive()).forEach(Channel::close);
+    }
+
+    /** Runs on {@code channelLoop} once TCP is established, so that the attempts during a cut allocate no TLS engine. */
+    private void startHandshake(Channel channel, Target target) {
+        channel.pipeline().addLast(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel connectedChannel) {
+                security.secureDialedChannel(connectedChannel);
+                HandshakeReader.initializeChannel(connectedChannel, reply -> {
+                    connectedChannel.config().setAutoRead(false);
+                    loop.runOnLoop(() -> finishHandshake(connectedChannel, target, reply));
+                });
+            }
+        });
+        channel.writeAndFlush(Frames.encodeFrame(target.handshake().encodeBody()));
     }
 
     /** Closes the connection and all attempts. Queued frames stay. */

@@ -89,7 +89,7 @@ final class HeartbeatPeer {
         decoder.connection.startReading();
     }
 
-    void handleTick() {
+    void handleTick(int nodeCount) {
         sendHeartbeatIfDue();
         acceptedConnections.removeIf(connection -> !connection.isOpen());
         acceptedConnections.forEach(Connection::closeIfSilent);
@@ -99,7 +99,7 @@ final class HeartbeatPeer {
         } else {
             dialer.handleTick(Ticks.IDLE_TIMEOUT);
         }
-        if (address != null && regionIds != null && dialer.isDialDue() && isDialingSide(regionIds)) {
+        if (address != null && regionIds != null && dialer.isDialDue(nodeCount) && isDialingSide(regionIds)) {
             var handshake = new Handshake(regionIds.local(), localNode, name, Handshake.ALL_SHARDS, false, false);
             dialer.dialTarget(new Dialer.Target(address, regionIds, handshake));
         }

@@ -175,7 +175,8 @@ final class NettyNetwork implements Network {
     }
 
     void start() {
-        loop.scheduleRepeatedly(Ticks.DURATION, () -> remoteNodes.values().forEach(RemoteNode::handleTick));
+        loop.scheduleRepeatedly(
+                Ticks.DURATION, () -> remoteNodes.values().forEach(node -> node.handleTick(addresses.size())));
     }
 
     void updateRoutes(Map<String, InetSocketAddress> newAddresses, @Nullable RegionIds newRegionIds) {

@@ -155,7 +155,8 @@ final class RemoteNode {
         connection.startReading();
     }
 
-    void handleTick() {
+    /** {@code nodeCount} is the number of nodes that this shard dials. */
+    void handleTick(int nodeCount) {
         ticksSinceReceive++;
         int remoteSilentTicks = mailbox.recordShardTick();
         hasNodeHeartbeats = remoteSilentTicks <= Ticks.MAX_NODE_HEARTBEAT_AGE;
@@ -193,10 +194,10 @@ final class RemoteNode {
             }
             controlDialer.closeChannels();
             dialControl();
-        } else if (controlDialer.isDialDue()) {
+        } else if (controlDialer.isDialDue(nodeCount)) {
             dialControl();
         } else if (controlDialer.isConnected()) {
-            bulkDialers.stream().filter(Dialer::isDialDue).forEach(this::startDial);
+            bulkDialers.stream().filter(dialer -> dialer.isDialDue(nodeCount)).forEach(this::startDial);
         }
     }
 

@@ -8,7 +8,6 @@ import java.time.Duration;
  */
 final class Ticks {
     static final Duration DURATION = Duration.ofMillis(250);
-    static final int DIAL_INTERVAL = 2;
     static final int HEARTBEAT_INTERVAL = 3;
     static final int TIMEOUT = 12;
     static final int EARLY_TIMEOUT = 8;
@@ -35,5 +34,13 @@ final class Ticks {
     /** How long the bulk connections after the first stay open without a message. */
     static final int STRIPE_IDLE_TIMEOUT = 120;
 
+    private static final int MIN_DIAL_INTERVAL = 2;
+    private static final int MAX_DIALS_PER_TICK = 16;
+
     private Ticks() {}
+
+    /** Grows with the {@code nodeCount} that a shard dials, so that a cut or a region's start cannot flood the network with SYNs. */
+    static int computeDialInterval(int nodeCount) {
+        return Math.max(MIN_DIAL_INTERVAL, nodeCount / MAX_DIALS_PER_TICK);
+    }
 }

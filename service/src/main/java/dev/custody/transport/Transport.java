@@ -69,7 +69,7 @@ public final class Transport {
         });
         networks.forEach(NettyNetwork::start);
         NettyEventLoop loop = loops.getHeartbeatLoop();
-        Runnable tickPeers = () -> heartbeatPeers.values().forEach(HeartbeatPeer::handleTick);
+        Runnable tickPeers = () -> heartbeatPeers.values().forEach(peer -> peer.handleTick(heartbeatPeers.size()));
         loop.scheduleRepeatedly(Ticks.DURATION, () -> loop.schedule(NODE_HEARTBEAT_DELAY, tickPeers));
         return (InetSocketAddress) listener.localAddress();
     }

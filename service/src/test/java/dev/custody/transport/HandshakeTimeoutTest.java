@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-/** Runs the pipeline of a dialed channel on a virtual clock. {@link Dialer} builds it before the channel connects. */
+/** Runs the pipeline of a dialed channel on a virtual clock. */
 final class HandshakeTimeoutTest {
     /** One round trip for TCP's handshake and one for the transport's. TLS would add another. */
     private static final int ROUND_TRIP_COUNT = 2;

@@ -1,12 +1,12 @@
 package dev.custody.lab.bench.storm;
 
+import dev.custody.api.model.BackupView;
 import dev.custody.cli.nbd.NbdClient;
 import dev.custody.lab.bench.storm.workload.DiskWrite;
 import dev.custody.lab.bench.storm.workload.GroupWorkload;
 import dev.custody.lab.bench.storm.workload.Side;
 import dev.custody.lab.bench.storm.workload.StormParameters;
 import java.io.IOException;
-import dev.custody.api.model.BackupView;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -40,7 +40,8 @@ final class StormVerifier {
     }
 
     Verification getResult() {
-        return new Verification(mismatches.stream().sorted().toList(), standbyWriteCounts, diskCount.get(), recoveryPointCount.get());
+        return new Verification(
+                mismatches.stream().sorted().toList(), standbyWriteCounts, diskCount.get(), recoveryPointCount.get());
     }
 
     void verifySurvivor(GroupWorkload workload) throws IOException {

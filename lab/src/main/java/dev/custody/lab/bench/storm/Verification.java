@@ -12,7 +12,8 @@ import java.util.Map;
  * @param diskCount the disks compared, counting each copy
  * @param recoveryPointCount the recovery points compared, whose disks are not in {@code diskCount}
  */
-record Verification(List<String> mismatches, Map<Integer, Integer> standbyWriteCounts, int diskCount, int recoveryPointCount) {
+record Verification(
+        List<String> mismatches, Map<Integer, Integer> standbyWriteCounts, int diskCount, int recoveryPointCount) {
     static Verification mergePartitions(List<Verification> partitions) {
         Map<Integer, Integer> standbyWriteCounts = new HashMap<>();
         partitions.forEach(partition -> standbyWriteCounts.putAll(partition.standbyWriteCounts()));
@@ -22,6 +23,6 @@ record Verification(List<String> mismatches, Map<Integer, Integer> standbyWriteC
                         .toList(),
                 standbyWriteCounts,
                 partitions.stream().mapToInt(Verification::diskCount).sum(),
- partitions.stream().mapToInt(Verification::recoveryPointCount).sum());
+                partitions.stream().mapToInt(Verification::recoveryPointCount).sum());
     }
 }
