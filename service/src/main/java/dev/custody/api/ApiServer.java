@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class ApiServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
 
+    /** An ID token lists its user's groups, and 200 of them take 11 KB. */
+    private static final int MAX_HEADER_BYTES = 64 << 10;
+
     /** A {@code port} of 0 picks a free one. A null {@code tls} means plain HTTP. */
     public record Settings(
             String nodeName,
@@ -136,6 +139,7 @@ public final class ApiServer implements AutoCloseable {
         config.concurrency.useVirtualThreads = true;
         config.http.compressionStrategy = CompressionStrategy.NONE;
         config.jsonMapper(new JavalinJackson(Json.MAPPER, true));
+        config.jetty.modifyHttpConfiguration(http -> http.setRequestHeaderSize(MAX_HEADER_BYTES));
         config.jetty.modifyServer(connectionLimit::installLimit);
         SSLContext tls = settings.tls();
         if (tls != null) {

@@ -10,6 +10,7 @@ import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWT;
+import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.ErrorObject;
 import com.nimbusds.oauth2.sdk.GeneralException;
@@ -36,6 +37,8 @@ import dev.custody.model.DeviceLogin;
 import dev.custody.model.LoginTokens;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -150,12 +153,28 @@ public final class OidcProvider {
 
     private IDTokenClaimsSet verifyToken(JWT idToken) throws LoginException {
         try {
-            return discoverProvider().validator().validate(idToken, null);
+            IDTokenValidator validator = discoverProvider().validator();
+            IDTokenClaimsSet claims = validator.validate(idToken, null);
+            checkUnvalidatedClaims(claims, validator.getMaxClockSkew());
+            return claims;
         } catch (KeySourceException exception) {
             throw createOutageError(exception.getMessage());
         } catch (BadJOSEException | JOSEException exception) {
             throw new LoginException(
                     "the ID token is not accepted (%s); sign in again".formatted(exception.getMessage()));
+        }
+    }
+
+    /** The library's validator expects a token that came from the provider itself, and a bearer token can come from any client. */
+    private void checkUnvalidatedClaims(IDTokenClaimsSet claims, int maxClockSkewSeconds) throws BadJOSEException {
+        String party = claims.getStringClaim(IDTokenClaimsSet.AZP_CLAIM_NAME);
+        if (party == null ? claims.getAudience().size() > 1 : !party.equals(settings.clientId())) {
+            throw new BadJOSEException("it has aud=%s and azp=%s, expected one that was issued to client_id=%s"
+                    .formatted(claims.getAudience(), party, clientId));
+        }
+        Date notBefore = claims.getDateClaim(JWTClaimNames.NOT_BEFORE);
+        if (notBefore != null && notBefore.toInstant().isAfter(Instant.now().plusSeconds(maxClockSkewSeconds))) {
+            throw new BadJOSEException("it is not valid before " + notBefore.toInstant());
         }
     }
 

@@ -44,6 +44,13 @@ class RequestLimitsTest {
     }
 
     @Test
+    void checksABearerTokenAsLongAsTheIdTokenOfAUserInHundredsOfGroups() {
+        api.authorization = "Bearer " + "x".repeat(60_000);
+
+        api.expectError("GET", "/v1/caller", "", ApiError.Code.UNAUTHORIZED);
+    }
+
+    @Test
     void appliesFileOf4000GroupsAnd32000Servers() {
         String servers = IntStream.range(0, 8)
                 .mapToObj(

@@ -63,10 +63,23 @@ class OidcTokensTest {
     }
 
     @Test
+    void acceptsFurtherAudiencesOfATokenThatWasIssuedToThisClient() throws Exception {
+        assertThat(findCaller(signClaims(createClaims()
+                        .audience(List.of("project", "custody"))
+                        .claim("azp", "custody")
+                        .claim("nbf", Instant.now().getEpochSecond() + 10))))
+                .isNotNull();
+    }
+
+    @Test
     void refusesWrongClaims() throws Exception {
         for (JWTClaimsSet.Builder claims : List.of(
                 createClaims().issuer("https://other.example"),
                 createClaims().audience("other"),
+                createClaims().audience(List.of("other", "custody")),
+                createClaims().audience(List.of("other", "custody")).claim("azp", "other"),
+                createClaims().claim("azp", "other"),
+                createClaims().claim("nbf", Instant.now().getEpochSecond() + 300),
                 createClaims().claim("exp", Instant.now().getEpochSecond() - 120),
                 createClaims().claim("exp", null),
                 createClaims().claim("groups", List.of("other", 1)),

@@ -305,9 +305,12 @@ final class CopyTarget implements ChunkReceiver.Target {
             return State.UNUSABLE_BASE;
         }
         Retained oldest = continuesBranch ? requireNonNull(branch.getFork()) : base;
-        // A copy on no layer keeps no zeroed ranges, which the original lists if it has a layer for the initial snapshot.
-        boolean omitsZeroes = base.layerId() == Layers.EMPTY && current.label().changeList() == Backup.ChangeList.SUPERSET;
-        boolean hasFork = !omitsZeroes && current.label().cause() == Backup.Cause.STAND_DOWN
+        // A copy on no layer keeps no zeroed ranges, which the original lists if it has a layer for the initial
+        // snapshot.
+        boolean omitsZeroes =
+                base.layerId() == Layers.EMPTY && current.label().changeList() == Backup.ChangeList.SUPERSET;
+        boolean hasFork = !omitsZeroes
+                && current.label().cause() == Backup.Cause.STAND_DOWN
                 && oldest.snapshot().id().equals(current.label().forkSnapshot());
         boolean canCompare = hasFork && oldest.snapshot().findOtherDiskOrder(current.layout()) == null;
         if (!canCompare && current.label().awaitsComparison()) {
