@@ -305,10 +305,9 @@ final class CopyTarget implements ChunkReceiver.Target {
             return State.UNUSABLE_BASE;
         }
         Retained oldest = continuesBranch ? requireNonNull(branch.getFork()) : base;
-        // A copy on no layer keeps no zeroed ranges, which the original lists if it has a layer for the initial
-        // snapshot.
+        // Changes against no layer omit zeroed ranges. An offer is exact only if the original's omit them too.
         boolean omitsZeroes =
-                base.layerId() == Layers.EMPTY && current.label().changeList() == Backup.ChangeList.SUPERSET;
+                oldest.layerId() == Layers.EMPTY && current.label().changeList() != Backup.ChangeList.EXACT;
         boolean hasFork = !omitsZeroes
                 && current.label().cause() == Backup.Cause.STAND_DOWN
                 && oldest.snapshot().id().equals(current.label().forkSnapshot());
