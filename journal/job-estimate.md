@@ -145,3 +145,26 @@ The new rule was checked in the model only, with and without such chunks.
 | Half of the window is between sending and receipt, by Little's law over 1 s | Three failures. A slow receiver took 36 s, where 18.5 are allowed |
 | The mean latency by bytes is 400 ms, over 1 s | One failure. Presumably the flag outlasts the queue, and everything is encoded again for a slow decoder |
 | **The same over 100 ms** | Passes |
+
+## An overloaded node
+
+On 32 + 32 machines the range held in 25 of 134 samples. `StormModel` reproduces that with 20 GB and one receiver whose rate is drawn from 5 to 45 MB/s each second.
+Both ends were wrong: the forecast gives every transfer the fastest one's rate, and takes the commit rate behind that node for the link's.
+
+The receiver cannot tell a slow transfer from one that waits for its turn, so the sender now reports whether a transfer has waited for link credit for under a quarter of the last seconds.
+The table has the ranges that held in two seeds with that receiver, and in two with nodes of 80 to 270 MB/s.
+
+| The upper end also covers | One overloaded node | None |
+|---|---|---|
+| Nothing | 90 of 222 | 41 of 47 |
+| Each such transfer, at its own rate | 146; up to 22 times too high | 44; up to 12 times |
+| Each node of such a transfer, at its own rate | 153 | 47; up to 4 times |
+| **Also nodes that carry a quarter of all bytes, and transfers that no shared node explains; the lower end covers the peak rates** | **215** | **47** |
+
+Four further seeds gave 482 of 523 with that node, and 145 of 148 without. On a full link of 100 MB/s, 222 of 229 held, with an upper end of up to 2.8 times the actual time.
+The price is width: behind the overloaded node the ends are typically 5 to 40 times apart, and for some seconds hundreds. `remaining_seconds` is unchanged, so it is no longer their geometric mean.
+
+A wrong guess: that the sender's flag would suffice. The slow node's unreceived chunks filled the region's window, so its own transfers waited for credit too.
+A lower end from the least loaded node of each such transfer was too high in 2 to 13% of the samples, or under a tenth of the actual time.
+
+A group that stores nothing for 5 s without waiting for the link has no rate, so the job names it and gives no time. Before, a blocked group got a range too.

@@ -89,6 +89,19 @@ Six further seeds added the quarter without an earlier loss, and with the pins a
 
 The old planner took 0.5 s and 2.7 s a round.
 
+## Moves during a storm
+
+On 32 + 32 machines with volumes of 32 GiB, the losing region made 426 to 1,467 copies in each storm, nine tenths of them of idle groups. The deltas added a mean of 9 points
+of load, unevenly, and a move needed 0.5.
+
+| Option | Verdict |
+|---|---|
+| A larger margin alone | It would have to be about 10 points there, which leaves an added node empty in a region that is 10% full. Even a floor of one point left such a node with 46 of its 50 replicas, against 47 to 50 |
+| Wait while a group resyncs | It misses the peer branches, which precede the command. Counting those too would stop all balancing while one group is left split. A resync that waits for space needs moves |
+| **Wait for a minute after each growth by 0.1% of the capacity** | Chosen. `GrowthMeter` needs no new report, and covers imports. It only delays moves, so the sum of squares still falls with each |
+
+A node over 70% is exempt, since a long import could otherwise fill it. The moves still happen after the storm. A resync that adds under 0.1% a minute delays none, and causes none quickly.
+
 ## Primaries
 
 The same argument holds for primaries, with a group's write rate plus 64 KiB/s as its weight. A handover interrupts the group's commands, and a

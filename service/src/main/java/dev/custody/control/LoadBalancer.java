@@ -17,6 +17,9 @@ final class LoadBalancer {
     /** A replica moves only if its {@link LoadTable#computeGain} exceeds this fraction of the mean load. */
     private static final double MIN_GAIN_FRACTION = 0.05;
 
+    /** While the region grows, only a node with this load gives replicas away, because it could fill up. */
+    private static final double MIN_URGENT_LOAD = 0.7;
+
     /** A new primary must end this much less loaded than the old one was, because a handover interrupts the group's commands. */
     private static final double PRIMARY_IMBALANCE_FACTOR = 1.1;
 
@@ -25,8 +28,10 @@ final class LoadBalancer {
     private final List<NodeStatus> nodes;
     private final Comparator<NodeStatus> loadOrder;
     private final double meanLoad;
+    private final boolean isGrowing;
 
-    LoadBalancer(PlanningRound round) {
+    LoadBalancer(PlanningRound round, boolean isGrowing) {
+        this.isGrowing = isGrowing;
         this.round = round;
         loads = round.getLoads();
         nodes = loads.listCandidates().stream().filter(NodeStatus::live).toList();
@@ -99,7 +104,8 @@ final class LoadBalancer {
     }
 
     private boolean isWorthMoving(NodeStatus source, NodeStatus target, long byteCount) {
-        return loads.computeGain(source, target, byteCount) > meanLoad * MIN_GAIN_FRACTION;
+        return (!isGrowing || loads.computeLoad(source, 0) > MIN_URGENT_LOAD)
+                && loads.computeGain(source, target, byteCount) > meanLoad * MIN_GAIN_FRACTION;
     }
 
     private double computeExcessBytes(NodeStatus node) {

@@ -18,6 +18,7 @@ final class PlanningRound {
      * @param overdueNodes the registered nodes that have been absent for longer than the repair delay, and are not in maintenance
      * @param waitingCopies the reports of the groups' primaries
      * @param unaccountedBytesByNode the estimates of {@link UnaccountedBytesMeter}
+     * @param isGrowing see {@link GrowthMeter}
      */
     record Input(
             List<NodeStatus> nodes,
@@ -25,7 +26,8 @@ final class PlanningRound {
             List<Placement> placements,
             List<StorageReport> reports,
             List<WaitingCopy> waitingCopies,
-            Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode) {}
+            Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode,
+            boolean isGrowing) {}
 
     private final Set<String> overdueNodes;
     private final CopyTable copies;

@@ -25,6 +25,7 @@ final class Rebalancer implements ControllerListener {
     private final StorageReportReader reportReader;
     private final Duration repairDelay;
     private final UnaccountedBytesMeter unaccountedBytesMeter = new UnaccountedBytesMeter();
+    private final GrowthMeter growthMeter = new GrowthMeter();
 
     /** When this controller first saw each node absent outside a maintenance. A new controller starts over, which only delays a repair. */
     private final Map<String, Long> absenceStartNanos = new HashMap<>();
@@ -61,6 +62,7 @@ final class Rebalancer implements ControllerListener {
         if (!controlling || handle == null) {
             absenceStartNanos.clear();
             unaccountedBytesMeter.clearEstimates();
+            growthMeter.clearHistory();
             isPlanningDue = true;
             return;
         }
@@ -79,13 +81,15 @@ final class Rebalancer implements ControllerListener {
         List<Placement> placements = caches.listPlacements();
         List<StorageReport> reports = reportReader.fetchReports(Duration.ZERO);
         List<WaitingCopy> waitingCopies = caches.collectWaitingCopies(placements);
-        Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode = unaccountedBytesMeter.measureBytes(
-                nodes, placements, new CopyTable(placements, reports, waitingCopies), System.nanoTime());
-        if (unaccountedBytesMeter.hasPendingCorrection()) {
+        var copies = new CopyTable(placements, reports, waitingCopies);
+        Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode =
+                unaccountedBytesMeter.measureBytes(nodes, placements, copies, System.nanoTime());
+        boolean isGrowing = growthMeter.measureGrowth(nodes, placements, copies, System.nanoTime());
+        if (unaccountedBytesMeter.hasPendingCorrection() || isGrowing) {
             isPlanningDue = true;
         }
         var input = new PlanningRound.Input(
-                nodes, overdueNodes, placements, reports, waitingCopies, unaccountedBytesByNode);
+                nodes, overdueNodes, placements, reports, waitingCopies, unaccountedBytesByNode, isGrowing);
         if (input.equals(stableInput)) {
             return;
         }

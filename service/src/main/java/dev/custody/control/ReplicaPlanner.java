@@ -35,7 +35,7 @@ final class ReplicaPlanner {
         round.applyRule(planner::replaceRemovedHome);
         round.applyRule(planner::replaceDrainingReplica);
         round.applyRule(planner::separateRacks);
-        new LoadBalancer(round).balanceLoads();
+        new LoadBalancer(round, input.isGrowing()).balanceLoads();
         return round.listChanges();
     }
 

@@ -3,6 +3,7 @@ package dev.custody.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.Random;
 import java.util.stream.DoubleStream;
@@ -43,6 +44,42 @@ class LoadBalancerTest {
                 DoubleStream.generate(() -> 14.3e12).limit(7).toArray());
 
         assertThat(region.runUntilStable()).isZero();
+    }
+
+    @Test
+    void movesNothingUntilStormHasEnded() {
+        var region = createEmptyRegion();
+        var random = new Random(1);
+        double[] weights = DoubleStream.generate(() -> Math.exp(2 * random.nextGaussian()))
+                .limit(60)
+                .toArray();
+        double bytesPerWeight =
+                CAPACITY_BYTES / 2.0 / 30 / DoubleStream.of(weights).sum();
+        for (int second = 0; second < 30; second++) {
+            for (int index = 0; index < weights.length; index++) {
+                region.growGroup("g" + index, (long) (weights[index] * bytesPerWeight));
+            }
+            assertThat(region.planChanges(Duration.ofSeconds(1)))
+                    .as("second=%d", second)
+                    .isEmpty();
+        }
+
+        assertThat(region.planChanges(Duration.ofSeconds(59))).isEmpty();
+        assertThat(region.planChanges(Duration.ofSeconds(1))).isNotEmpty();
+    }
+
+    @Test
+    void relievesNodeThatFillsWhileRegionGrows() {
+        var region = createEmptyRegion();
+        region.growGroup("g0", CAPACITY_BYTES * 7 / 10);
+
+        assertThat(region.planChanges(Duration.ofSeconds(1))).isNotEmpty();
+    }
+
+    private static PlacementSimulation createEmptyRegion() {
+        var region = new PlacementSimulation(32, 32, CAPACITY_BYTES, new double[640]);
+        region.runUntilStable();
+        return region;
     }
 
     @Test

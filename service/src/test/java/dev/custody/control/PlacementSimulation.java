@@ -33,12 +33,14 @@ final class PlacementSimulation {
     private final Map<String, Long> temporaryBytesByNode = new HashMap<>();
     private final Map<UUID, Long> overheadBytesByGroup = new HashMap<>();
     private final UnaccountedBytesMeter meter = new UnaccountedBytesMeter();
+    private final GrowthMeter growthMeter = new GrowthMeter();
     private final Random random = new Random(0);
     private final long capacityBytes;
     private final int rackCount;
     private int nextNodeIndex;
     private long nowNanos;
     private boolean hasTemporaryFiles;
+    private boolean isGrowing;
 
     /** The groups are placed while they are empty, and then have {@code groupBytes}. */
     PlacementSimulation(int nodeCount, int rackCount, long capacityBytes, double[] groupBytes) {
@@ -98,14 +100,7 @@ final class PlacementSimulation {
         long copiedBytes = 0;
         for (int roundIndex = 0; ; roundIndex++) {
             assertThat(roundIndex).isLessThan(MAX_ROUND_COUNT);
-            List<StorageReport> reports = listReports();
-            List<NodeStatus> nodes = listNodes(reports);
-            List<Placement> placementList = List.copyOf(placements.values());
-            nowNanos += ROUND_INTERVAL.toNanos();
-            Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode = meter.measureBytes(
-                    nodes, placementList, new CopyTable(placementList, reports, List.of()), nowNanos);
-            List<Placement> changes = ReplicaPlanner.planChanges(new PlanningRound.Input(
-                    nodes, Set.of(), placementList, reports, List.of(), unaccountedBytesByNode));
+            List<Placement> changes = planChanges(ROUND_INTERVAL);
             for (Placement change : changes) {
                 Placement previous = placements.put(change.groupId(), change);
                 if (change.replicas().stream()
@@ -116,7 +111,7 @@ final class PlacementSimulation {
             List<Placement> moving = placements.values().stream()
                     .filter(placement -> !placement.formerReplicas().isEmpty())
                     .toList();
-            if (changes.isEmpty() && moving.isEmpty() && !meter.hasPendingCorrection()) {
+            if (changes.isEmpty() && moving.isEmpty() && !meter.hasPendingCorrection() && !isGrowing) {
                 return copiedBytes;
             }
             moving.stream().filter(_ -> random.nextBoolean()).forEach(this::completeCopies);
@@ -125,6 +120,28 @@ final class PlacementSimulation {
                 moving.forEach(this::addTemporaryBytes);
             }
         }
+    }
+
+    /** Returns the changes of a round that starts after {@code delay}, without applying them. */
+    List<Placement> planChanges(Duration delay) {
+        List<StorageReport> reports = listReports();
+        List<NodeStatus> nodes = listNodes(reports);
+        List<Placement> placementList = List.copyOf(placements.values());
+        var copies = new CopyTable(placementList, reports, List.of());
+        nowNanos += delay.toNanos();
+        isGrowing = growthMeter.measureGrowth(nodes, placementList, copies, nowNanos);
+        return ReplicaPlanner.planChanges(new PlanningRound.Input(
+                nodes,
+                Set.of(),
+                placementList,
+                reports,
+                List.of(),
+                meter.measureBytes(nodes, placementList, copies, nowNanos),
+                isGrowing));
+    }
+
+    void growGroup(String groupName, long byteCount) {
+        bytesByGroup.merge(Names.deriveGroupId(groupName), byteCount, Long::sum);
     }
 
     /** From now on, partial images use space, and so does a deleted copy for one round. No report lists either. */

@@ -686,7 +686,7 @@ class ReplicaPlannerTest {
         Map<String, UnaccountedBytesMeter.Result> unaccountedBytesByNode = new UnaccountedBytesMeter()
                 .measureBytes(nodeList, placementList, new CopyTable(placementList, reports, waitingCopies), 0);
         return ReplicaPlanner.planChanges(new PlanningRound.Input(
-                nodeList, overdueNodes, placementList, reports, waitingCopies, unaccountedBytesByNode));
+                nodeList, overdueNodes, placementList, reports, waitingCopies, unaccountedBytesByNode, false));
     }
 
     private StorageReport createReport(String nodeName) {
