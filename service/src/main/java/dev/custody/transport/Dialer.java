@@ -8,6 +8,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -38,6 +39,14 @@ final class Dialer {
     private @Nullable Connection connection;
 
     private record QueuedFrame(ByteBuf frame, Flow flow) {}
+
+    /** The only handler of an attempt until it connects. A read of its socket can fail meanwhile. */
+    private static final class ConnectFailureHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
 
     /** Whom to dial, and the handshake to send. */
     record Target(InetSocketAddress address, RegionIds regionIds, Handshake handshake) {}
@@ -122,7 +131,7 @@ final class Dialer {
         }
         ChannelFuture connecting = bootstrap
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(Handshake.TIMEOUT_MILLIS))
-                .handler(new ChannelInboundHandlerAdapter())
+                .handler(new ConnectFailureHandler())
                 .connect(target.address());
         Channel channel = connecting.channel();
         // A socket that could not be created, for lack of descriptors, has no channel to track.
@@ -131,7 +140,7 @@ final class Dialer {
             channel.closeFuture().addListener(_ -> loop.runOnLoop(() -> attempts.remove(channel)));
         }
         connecting.addListener(_ -> {
-            if (connecting.isSuccess()) {
+            if (channel.isActive()) {
                 loop.runOnLoop(this::closeUnconnectedAttempts);
                 startHandshake(channel, target);
             }
@@ -145,7 +154,7 @@ final class Dialer {
 
     /** Runs on {@code channelLoop} once TCP is established, so that the attempts during a cut allocate no TLS engine. */
     private void startHandshake(Channel channel, Target target) {
-        channel.pipeline().addLast(new ChannelInitializer<>() {
+        channel.pipeline().replace(ConnectFailureHandler.class, null, new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel connectedChannel) {
                 security.secureDialedChannel(connectedChannel);
