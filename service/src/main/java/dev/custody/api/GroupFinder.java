@@ -174,24 +174,18 @@ final class GroupFinder {
      * from acting here after the roles have changed.
      */
     List<FoundGroup> selectForAction(JobAction action, JobTarget target, GroupSelection selection) {
-
-        if (action == JobAction.RESTORE_IN_PLACE && target.at() != null) {
-            return selectByState(selection, state -> state != CustodyState.STANDBY);
-        }
-        return switch (action) {
-            case TAKEOVER, RELEASE, RESYNC, RESEED -> selectGroups(selection, false, JOB_SELECTION);
-            case FAILOVER ->
+        return switch (action.getGroups(target)) {
+            case EXISTING -> selectGroups(selection, false, JOB_SELECTION);
+            case NOT_FOLLOWING ->
                 selectGroups(selection, false, JOB_SELECTION).stream()
                         .filter(group -> !group.followsActivePeer())
                         .toList();
-            case PAUSE_MIRROR, RESUME_MIRROR, DELETE_GROUP, CREATE_BACKUP ->
-                selectByState(selection, state -> state != CustodyState.STANDBY);
-
-            case START_SERVERS -> selectByState(selection, state -> state == CustodyState.ACTIVE);
-            case START_DRILL -> selectByState(selection, state -> state == CustodyState.STANDBY);
-            case STOP_DRILL -> selectDrills(selection, JOB_SELECTION);
-            case CLEAR_ATTACHMENTS -> filterGroups(selection, true, JOB_SELECTION, _ -> true);
-            default -> filterGroups(selection, false, JOB_SELECTION, _ -> true);
+            case BACKUP_OWNERS -> filterGroups(selection, false, JOB_SELECTION, _ -> true);
+            case ANY -> selectBackupOwnersForJob(selection);
+            case NOT_STANDBY -> selectByState(selection, state -> state != CustodyState.STANDBY);
+            case ACTIVE -> selectByState(selection, state -> state == CustodyState.ACTIVE);
+            case STANDBY -> selectByState(selection, state -> state == CustodyState.STANDBY);
+            case DRILLS -> selectDrills(selection, JOB_SELECTION);
         };
     }
 

@@ -13,6 +13,7 @@ import dev.custody.api.model.PlanRow;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.model.Digests;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobAction.Trait;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.security.GroupPatterns;
@@ -21,24 +22,21 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Validates the body of a job submission, and reduces it to the parameters that a retry must repeat. */
 final class JobRequests {
     private static final Pattern CLIENT_USER = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
     private static final Duration MAX_RETENTION = Duration.ofDays(36_500);
     private static final int MAX_ATTEMPT = 1_000_000;
-    private static final Set<JobAction> BULK_BACKUP_ACTIONS =
-            Set.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP, JobAction.COPY_BACKUP, JobAction.DELETE_BACKUP);
-    private static final Set<JobAction> ALL_COPIES_ACTIONS =
-            Set.of(JobAction.HOLD_BACKUP, JobAction.UNHOLD_BACKUP, JobAction.DELETE_BACKUP);
-
-    private static final Set<JobAction> POINT_TIME_ACTIONS =
-            Set.of(JobAction.RESTORE_IN_PLACE, JobAction.RESTORE_AS_GROUP, JobAction.START_DRILL);
 
     private JobRequests() {}
 
@@ -55,27 +53,13 @@ final class JobRequests {
         } else {
             PlanSteps.checkPlan(request, request.plan());
         }
-        if (request.force()
-                && request.action() != JobAction.TAKEOVER
-                && request.action() != JobAction.FAILOVER
-                && request.action() != JobAction.RESTORE_IN_PLACE
-                && request.action() != JobAction.RESTORE_AS_GROUP
-                && request.action() != JobAction.START_DRILL
-                && request.action() != JobAction.START_SERVERS) {
-            throw ApiException.createInvalidRequest(
-                    "force applies only to actions takeover, failover, restore_in_place, restore_as_group, start_drill and start_servers");
-        }
+        checkParameters(request);
         checkTarget(request);
         CallerScope.checkGroup(request.target().newGroup());
         if (request.groups() == null && (request.confirmedGroups() != null || request.peerEpochs() != null)) {
             throw ApiException.createInvalidRequest("confirmed_groups and peer_epochs apply only together with groups");
         }
-        if (request.peerEpochs() != null) {
-            checkHasTransfers(request.action(), "peer_epochs");
-        }
-        if (request.priority() != null) {
-            checkPriority(request.action(), request.priority());
-        }
+        checkPriority(request.action(), request.priority());
         if (request.clientUser() != null
                 && !CLIENT_USER.matcher(request.clientUser()).matches()) {
             throw ApiException.createInvalidRequest(
@@ -94,9 +78,10 @@ final class JobRequests {
         if (untilMillis == null && seconds == null) {
             return;
         }
-        if (action != JobAction.HOLD_BACKUP || (untilMillis != null && seconds != null)) {
+        checkUse(action, "the end of a hold", true, JobAction.HOLD_BACKUP);
+        if (untilMillis != null && seconds != null) {
             throw ApiException.createInvalidRequest(
-                    "target.hold_until_millis and target.hold_seconds apply only to action hold_backup, and exclude each other");
+                    "target.hold_until_millis and target.hold_seconds exclude each other");
         }
         boolean isInRange = seconds != null
                 ? seconds > 0 && seconds <= maxDuration.toSeconds()
@@ -113,26 +98,22 @@ final class JobRequests {
         if (request.reset() == (request.priority() != null)) {
             throw ApiException.createInvalidRequest("request body: expected either priority or reset");
         }
-        if (request.priority() != null) {
-            checkPriority(action, request.priority());
-        }
+        checkPriority(action, request.priority());
         if (request.groups() != null) {
             GroupFinder.checkSelection(GroupSelection.selectNames(request.groups()));
         }
     }
 
-    private static void checkPriority(JobAction action, int priority) {
-        checkHasTransfers(action, "priority");
-        if (priority < 1 || priority > GroupFileValidator.MAX_RANK) {
+    private static void checkPriority(JobAction action, @Nullable Integer priority) {
+        checkUse(action, "priority", priority != null, Trait.STANDS_DOWN);
+        if (priority != null && (priority < 1 || priority > GroupFileValidator.MAX_RANK)) {
             throw ApiException.createInvalidRequest(
                     "priority: %d is outside the range 1 to %d".formatted(priority, GroupFileValidator.MAX_RANK));
         }
     }
 
     static void checkHasTransfers(JobAction action, String subject) {
-        if (!action.isStandDown()) {
-            throw ApiException.createInvalidRequest(subject + " applies only to actions resync and reseed");
-        }
+        checkUse(action, subject, true, Trait.STANDS_DOWN);
     }
 
     static void checkRequestId(String requestId) {
@@ -151,12 +132,10 @@ final class JobRequests {
     }
 
     private static void checkBackups(JobRequest request, BackupSelection backups) {
-        if (!BULK_BACKUP_ACTIONS.contains(request.action())
-                || request.groups() != null
+        if (request.groups() != null
                 || request.plan() != null
                 || request.target().backupId() != null) {
-            throw ApiException.createInvalidRequest(
-                    "backups applies only to actions hold_backup, unhold_backup, copy_backup and delete_backup, without groups, plan and target.backup_id");
+            throw ApiException.createInvalidRequest("backups excludes groups, plan and target.backup_id");
         }
         if (!backups.hasCriteria()) {
             throw ApiException.createInvalidRequest(
@@ -169,6 +148,44 @@ final class JobRequests {
         Set<String> confirmedIds = backups.confirmedIds();
         if (confirmedIds != null) {
             ApiException.validateInput(new BackupSelection(confirmedIds, null, Map.of(), false)::selectGroups);
+        }
+    }
+
+    private static void checkParameters(JobRequest request) {
+        JobAction action = request.action();
+        JobTarget target = request.target();
+        checkUse(action, "force", request.force(), Trait.ACCEPTS_FORCE);
+        checkUse(action, "backups", request.backups() != null, Trait.ACCEPTS_BACKUPS);
+        checkUse(action, "peer_epochs", request.peerEpochs() != null, Trait.STANDS_DOWN);
+        checkUse(action, "target.at", target.at() != null, Trait.ACCEPTS_TIME);
+        checkUse(action, "target.all_copies", target.allCopies(), Trait.ACCEPTS_ALL_COPIES);
+        checkUse(action, "target.start_servers", target.startServers(), Trait.CREATES_CLONE);
+        checkUse(action, "target.new_group", target.newGroup() != null, JobAction.RESTORE_AS_GROUP);
+        checkUse(action, "target.require_peer_copy", target.requirePeerCopy(), JobAction.DELETE_BACKUP);
+        checkUse(action, "target.restore_request_id", target.restoreRequestId() != null, JobAction.COPY_BACKUP);
+        checkUse(action, "target.backup_in_peer", target.backupInPeer(), JobAction.RESTORE_IN_PLACE);
+        checkUse(action, "target.allow_unreachable_peer", target.allowUnreachablePeer(), JobAction.RESTORE_IN_PLACE);
+        checkUse(action, "target.expire_after_seconds", target.expireAfterSeconds() != null, JobAction.CREATE_BACKUP);
+        checkUse(action, "target.local_only", target.localOnly(), JobAction.CREATE_BACKUP);
+        checkUse(action, "target.quiesce", target.quiesce(), JobAction.CREATE_BACKUP);
+        checkUse(action, "target.purge", target.purge(), JobAction.DELETE_GROUP);
+    }
+
+    private static void checkUse(JobAction action, String parameter, boolean isSet, Trait trait) {
+        checkUse(
+                action,
+                parameter,
+                isSet,
+                Stream.of(JobAction.values())
+                        .filter(candidate -> candidate.hasTrait(trait))
+                        .toArray(JobAction[]::new));
+    }
+
+    private static void checkUse(JobAction action, String parameter, boolean isSet, JobAction... acceptingActions) {
+        if (isSet && !List.of(acceptingActions).contains(action)) {
+            String names = Stream.of(acceptingActions).map(JobAction::name).collect(Collectors.joining(", "));
+            String phrase = acceptingActions.length == 1 ? " applies only to action " : " applies only to actions ";
+            throw ApiException.createInvalidRequest(parameter + phrase + names.toLowerCase(Locale.ROOT));
         }
     }
 
@@ -191,59 +208,32 @@ final class JobRequests {
                         "groups must name exactly the group of backup \"%s\"".formatted(backupId));
             }
         }
-        if (target.requirePeerCopy() && action != JobAction.DELETE_BACKUP) {
-            throw ApiException.createInvalidRequest("target.require_peer_copy applies only to action delete_backup");
-        }
-        if (target.allCopies() && (!ALL_COPIES_ACTIONS.contains(action) || target.requirePeerCopy())) {
-            throw ApiException.createInvalidRequest(
-                    "target.all_copies applies only to actions hold_backup, unhold_backup and delete_backup, without target.require_peer_copy");
+        if (target.allCopies() && target.requirePeerCopy()) {
+            throw ApiException.createInvalidRequest("target.all_copies excludes target.require_peer_copy");
         }
         if (target.restoreRequestId() != null) {
-            if (action != JobAction.COPY_BACKUP || backupId == null) {
-                throw ApiException.createInvalidRequest(
-                        "target.restore_request_id applies only to action copy_backup with target.backup_id");
-            }
+            ApiCall.checkPresent("target.backup_id", backupId);
             checkRequestId(target.restoreRequestId());
         }
-        if (target.backupInPeer() && action != JobAction.RESTORE_IN_PLACE) {
-            throw ApiException.createInvalidRequest("target.backup_in_peer applies only to action restore_in_place");
-        }
-        if (target.allowUnreachablePeer() && action != JobAction.RESTORE_IN_PLACE) {
-            throw ApiException.createInvalidRequest(
-                    "target.allow_unreachable_peer applies only to action restore_in_place");
-        }
         Long retentionSeconds = target.expireAfterSeconds();
-        if ((retentionSeconds != null || target.localOnly() || target.quiesce()) && action != JobAction.CREATE_BACKUP) {
-            throw ApiException.createInvalidRequest(
-                    "target.expire_after_seconds, target.local_only and target.quiesce apply only to action create_backup");
-        }
         if (retentionSeconds != null && (retentionSeconds < 1 || retentionSeconds > MAX_RETENTION.toSeconds())) {
             throw ApiException.createInvalidRequest("target.expire_after_seconds: %d is outside the range 1 to %d"
                     .formatted(retentionSeconds, MAX_RETENTION.toSeconds()));
         }
-        if (target.purge() && action != JobAction.DELETE_GROUP) {
-            throw ApiException.createInvalidRequest("target.purge applies only to action delete_group");
-        }
         if (action == JobAction.RESTORE_AS_GROUP) {
             ApiCall.checkPresent("target.new_group", target.newGroup());
             ApiException.validateInput(() -> Names.checkNewGroupName(target.newGroup()));
-        } else if (target.newGroup() != null) {
-            throw ApiException.createInvalidRequest("target.new_group applies only to action restore_as_group");
-        } else if (target.startServers() && action != JobAction.START_DRILL) {
-            throw ApiException.createInvalidRequest(
-                    "target.start_servers applies only to actions restore_as_group and start_drill");
         }
     }
 
     private static void checkPointTime(JobRequest request, JobTarget.PointTime at) {
         JobAction action = request.action();
         GroupSelection groups = request.groups();
-        if (!POINT_TIME_ACTIONS.contains(action)
-                || groups == null
+        if (groups == null
                 || request.target().backupId() != null
                 || request.target().backupInPeer()) {
             throw ApiException.createInvalidRequest(
-                    "target.at applies only to actions restore_in_place, restore_as_group and start_drill, with groups and without target.backup_id");
+                    "target.at needs groups, and excludes target.backup_id and target.backup_in_peer");
         }
         if (at.timeMillis() <= 0) {
             throw ApiException.createInvalidRequest(

@@ -190,18 +190,9 @@ final class JobRoutes {
         }
         List<PlanRow> plan = request.plan();
         if (plan == null) {
+            var groups = finder.selectForAction(request.action(), request.target(), requireNonNull(request.groups()));
             return JobOrder.arrangeGroups(
-                    request.action(),
-                    applyClientView(
-                            request,
-                            describeGroups(
-                                    finder
-                                            .selectForAction(
-                                                    request.action(),
-                                                    request.target(),
-                                                    requireNonNull(request.groups()))
-                                            .stream(),
-                                    Map.of())));
+                    request.action(), applyClientView(request, describeGroups(groups.stream(), Map.of())));
         }
         Map<String, PlannedCustody> preconditions = PlanSteps.listPreconditions(request, plan, region.getName());
         // Every row is looked up, so that the first job already fails if a later one would find an unknown name.

@@ -10,27 +10,15 @@ import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.model.CommandResult;
-import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Converts stored jobs to API responses. */
 final class JobViews {
-    /** Each region takes the selected groups for which it has the action's role. */
-    private static final Set<JobAction> ROLE_ACTIONS = Set.of(
-            JobAction.PAUSE_MIRROR,
-            JobAction.RESUME_MIRROR,
-            JobAction.DELETE_GROUP,
-            JobAction.CREATE_BACKUP,
-            JobAction.START_SERVERS,
-            JobAction.START_DRILL,
-            JobAction.STOP_DRILL);
-
     private JobViews() {}
 
     static JobView describeJob(String regionName, Job job, boolean isDryRun) {
@@ -76,9 +64,7 @@ final class JobViews {
     /** A job that has taken exactly the groups that its request names leaves none to the other region, unless one may be split. */
     private static boolean needsPeerPart(JobDefinition definition) {
         JobParameters parameters = definition.parameters();
-        boolean restoresByTime = parameters.action() == JobAction.RESTORE_IN_PLACE
-                && parameters.target().at() != null;
-        if (!ROLE_ACTIONS.contains(parameters.action()) && !restoresByTime) {
+        if (!parameters.action().getGroups(parameters.target()).isRole()) {
             return parameters.target().allCopies();
         }
         List<String> groupNames =

@@ -56,12 +56,11 @@ public record ChangeScope(
                         ? groupNames.flatMap(name -> Stream.of(name, Names.formatDrillName(name)))
                         : groupNames)
                 .toList();
-        Set<Kind> groupKinds = Set.of(Kind.CUSTODY, Kind.SPEC, Kind.OTHER_JOB);
-        return switch (action) {
-            case TAKEOVER -> new ChangeScope(Set.of(Kind.CUSTODY), Set.of(Kind.CUSTODY), names, requestId);
-            case RELEASE, RESYNC, RESEED, FAILOVER, DELETE_GROUP, RESTORE_IN_PLACE, RESTORE_AS_GROUP ->
-                new ChangeScope(Set.of(Kind.CUSTODY), groupKinds, names, requestId);
-            default -> new ChangeScope(Set.of(Kind.OTHER_JOB), groupKinds, names, requestId);
-        };
+        Set<Kind> kinds = Set.of(action.hasTrait(JobAction.Trait.CHANGES_CUSTODY) ? Kind.CUSTODY : Kind.OTHER_JOB);
+        return new ChangeScope(
+                kinds,
+                action == JobAction.TAKEOVER ? kinds : Set.of(Kind.CUSTODY, Kind.SPEC, Kind.OTHER_JOB),
+                names,
+                requestId);
     }
 }

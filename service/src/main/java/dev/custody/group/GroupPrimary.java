@@ -11,11 +11,8 @@ import dev.custody.group.backup.RetainedDisks;
 import dev.custody.group.backup.SnapshotPins;
 import dev.custody.group.command.AuditExport;
 import dev.custody.group.command.AutomaticTakeover;
-import dev.custody.group.command.CustodyCommands;
 import dev.custody.group.command.DiskRemoval;
-import dev.custody.group.command.FailoverSource;
-import dev.custody.group.command.FailoverTarget;
-import dev.custody.group.command.GroupChanges;
+import dev.custody.group.command.GroupActions;
 import dev.custody.group.command.PeerSteps;
 import dev.custody.group.command.ReplicaRebuild;
 import dev.custody.group.command.ResyncRequests;
@@ -49,7 +46,6 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.RunningCalls;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.mirror.MirrorMessage;
-import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicatedLog;
@@ -87,10 +83,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final RpoRecorder rpoRecorder;
     private final ServerStartup startup;
     private final ServerStartWaiter startWaiter;
-    private final CustodyCommands commands;
     private final ResyncRequests resyncs;
-    private final FailoverSource failoverSource;
-    private final FailoverTarget failoverTarget;
     private final SpecChanges specs;
     private final Divergence divergence;
     private final SnapshotPins snapshotPins;
@@ -101,7 +94,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final CloneRequests cloneRequests;
     private final CloneCompletion cloneCompletion;
     private final GroupBackups backups;
-    private final GroupChanges changes;
+    private final GroupActions actions;
     private final PeerSteps peerSteps;
     private final UnmanagedClientCheck clientCheck;
     private final AutomaticTakeover automaticTakeover;
@@ -138,10 +131,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 this::requestAdvance);
         this.rpoRecorder = new RpoRecorder(context, mirror);
         this.startWaiter = new ServerStartWaiter(context, mirror, servers, crossGroupClient);
-        this.commands = new CustodyCommands(context, mirror, servers, shard.branchBudget());
         this.resyncs = new ResyncRequests(context, mirror, resyncDataBytes, shard.transfers());
-        this.failoverSource = new FailoverSource(context, mirror, servers);
-        this.failoverTarget = new FailoverTarget(context, mirror);
 
         this.divergence = new Divergence(context);
         this.snapshotPins = new SnapshotPins(context);
@@ -173,9 +163,10 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.writer = new DiskWriter(context, lag, cloneRequests, rateLimiter, writeCredits, uncommittedWrites);
         this.cloneCompletion = new CloneCompletion(context, cloneBlocks, crossGroupClient);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
-        this.changes = new GroupChanges(context, mirror, servers, startup, cloneSource, backups, clientCheck);
-        this.peerSteps = new PeerSteps(context, mirror, changes);
-        this.automaticTakeover = new AutomaticTakeover(context, mirror, commands);
+        this.actions = new GroupActions(
+                context, mirror, servers, startup, cloneSource, backups, clientCheck, shard.branchBudget());
+        this.peerSteps = new PeerSteps(context, mirror, actions);
+        this.automaticTakeover = new AutomaticTakeover(context, mirror, actions);
         context.logRecoveryTerm();
         markBusy();
     }
@@ -378,7 +369,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.FindTimeline query ->
                 log.runUnderLease(() -> respond.accept(new GroupReply.Timeline(
                         context.getCommitted().getTimelines().findLatest(query.requestId()))));
-            case GroupRequest.AbortAttempt abort -> commands.abortAttempt(abort, respond);
+            case GroupRequest.AbortAttempt abort -> actions.abortAttempt(abort, respond);
             case GroupRequest.PrioritizeResync priority -> resyncs.setPriority(priority, respond);
             case GroupRequest.GetResyncProgress progress ->
                 sendDescription(respond, () -> resyncs.describeProgress(progress));
@@ -392,18 +383,10 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.ReadServerLogs read ->
                 servers.readLogs(read.serverName(), logs -> respond.accept(new GroupReply.Logs(logs)));
             case GroupRequest.ChangeServer change -> new ServerChanges(context, servers).changeServer(change, respond);
-            case GroupRequest.TakeOver takeOver -> commands.takeOver(takeOver, respond);
-            case GroupRequest.Release release -> commands.release(release, respond);
-            case GroupRequest.StandDown standDown -> commands.standDown(standDown, respond);
-            case GroupRequest.Change change
-            when change.action() == JobAction.FAILOVER ->
-                failoverSource.startFailover(
-                        commands.createRun(change.attempt(), JobAction.FAILOVER, respond), change.force());
-            case GroupRequest.Change change ->
-                changes.runChange(
-                        commands.createRun(change.attempt(), change.action(), respond),
-                        change.target(),
-                        change.force());
+            case GroupRequest.TakeOver takeOver -> actions.takeOver(takeOver, respond);
+            case GroupRequest.Release release -> actions.release(release, respond);
+            case GroupRequest.StandDown standDown -> actions.standDown(standDown, respond);
+            case GroupRequest.Change change -> actions.runChange(change, respond);
             case GroupRequest.CreateClone create -> specs.createClone(create, respond);
             case GroupRequest.RetainDisk retain -> retainedDisks.retainDisk(retain, respond);
             case GroupRequest.CheckOrigin check -> diskOrigins.checkOrigin(check, respond);
@@ -411,13 +394,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         }
     }
 
-    /** Returns whether a new client or server would escape the checks that a restore in place is making. */
-    private boolean isRestorePending() {
-        return clientCheck.defersAttaches() || changes.isAwaitingPeerForRestore();
-    }
-
     private void attachDisk(GroupRequest.Attach request, Consumer<GroupReply> respond, Runnable retryLater) {
-        if (request.backupId() == null && isRestorePending()) {
+        if (request.backupId() == null && clientCheck.defersAttaches()) {
             retryLater.run();
             return;
         }
@@ -458,13 +436,11 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         stallDetector.sampleProgress(nowMillis);
         // A restore in place checks the peer and the clients after its servers have stopped, which must not restart
         // meanwhile.
-        if (!isRestorePending() && !mirror.awaitsRollbackCheck()) {
+        if (!clientCheck.defersAttaches() && !mirror.awaitsRollbackCheck()) {
             servers.advance(nowMillis, mirror.isPeerReachable());
         }
         startup.advance();
-        failoverSource.advance();
-        failoverTarget.advance();
-        commands.advance();
+        actions.advance();
         resyncs.advance();
         peerSteps.advance(nowMillis);
         automaticTakeover.advance(nowMillis);

@@ -30,13 +30,14 @@ public sealed interface BackupQuestion<R extends BackupReply> {
         }
     }
 
-    /** The receiver copies its backup to the sender, once for each attempt of the sender's restore in place. */
+    /** The receiver copies its backup to the sender, once for each attempt of the sender's restore in place. For a dry run it only names a refusal. */
     @Wire(4)
     record CopyForRestore(
             @Wire(1) String backupId,
             @Wire(2) String restoreRequestId,
             @Wire(3) int attemptNumber,
-            @Wire(4) String operator)
+            @Wire(4) String operator,
+            @Wire(5) boolean dryRun)
             implements BackupQuestion<BackupReply.CopyResult> {
         @Override
         public Class<BackupReply.CopyResult> getReplyType() {

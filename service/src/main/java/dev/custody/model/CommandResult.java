@@ -30,8 +30,21 @@ public record CommandResult(
         this(outcome, reason, message, epoch, peerTakeoverId, backupId, null);
     }
 
+    public static CommandResult createFailed(@Nullable RefusalReason reason, String message, long epoch) {
+        return new CommandResult(Outcome.FAILED, reason, message, epoch, null, null);
+    }
+
+    /** Omits the downtime. */
+    public CommandResult withOutcome(Outcome newOutcome, @Nullable RefusalReason newReason, String newMessage) {
+        return new CommandResult(newOutcome, newReason, newMessage, epoch, peerTakeoverId, backupId);
+    }
+
     public CommandResult withMessage(String newMessage) {
         return new CommandResult(outcome, reason, newMessage, epoch, peerTakeoverId, backupId, downtimeMillis);
+    }
+
+    public CommandResult withPeerTakeover(@Nullable UUID takeoverId) {
+        return new CommandResult(outcome, reason, message, epoch, takeoverId, backupId, downtimeMillis);
     }
 
     public CommandResult withDowntime(long newDowntimeMillis) {

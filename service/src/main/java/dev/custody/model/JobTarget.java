@@ -1,6 +1,7 @@
 package dev.custody.model;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,23 +46,16 @@ public record JobTarget(
             @Wire(2) @Stored("ageMillis") @Nullable Long ageMillis) {}
 
     public static final JobTarget NONE = new JobTarget(null, null, false);
-    public static final JobTarget PURGE = new JobTarget(null, null, false, false, true);
+    public static final JobTarget PURGE = NONE.withFields(fields -> fields.purge = true);
+    public static final JobTarget ALL_COPIES = NONE.withFields(fields -> fields.allCopies = true);
 
-    public static final JobTarget ALL_COPIES = new JobTarget(
-            null, null, false, false, false, true, null, false, false, null, false, null, null, null, false);
-
-    public JobTarget(
-            @Nullable String backupId,
-            @Nullable String newGroup,
-            boolean startServers,
-            boolean requirePeerCopy,
-            boolean purge) {
+    public JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
         this(
                 backupId,
                 newGroup,
                 startServers,
-                requirePeerCopy,
-                purge,
+                false,
+                false,
                 false,
                 null,
                 false,
@@ -74,46 +68,12 @@ public record JobTarget(
                 false);
     }
 
-    public JobTarget(@Nullable String backupId, @Nullable String newGroup, boolean startServers) {
-        this(backupId, newGroup, startServers, false, false);
-    }
-
     public JobTarget withBackup(String newBackupId) {
-        return new JobTarget(
-                newBackupId,
-                newGroup,
-                startServers,
-                requirePeerCopy,
-                purge,
-                allCopies,
-                restoreRequestId,
-                backupInPeer,
-                allowUnreachablePeer,
-                expireAfterSeconds,
-                localOnly,
-                holdUntilMillis,
-                holdSeconds,
-                at,
-                quiesce);
+        return withFields(fields -> fields.backupId = newBackupId);
     }
 
     public JobTarget withPointTime(@Nullable PointTime newAt) {
-        return new JobTarget(
-                backupId,
-                newGroup,
-                startServers,
-                requirePeerCopy,
-                purge,
-                allCopies,
-                restoreRequestId,
-                backupInPeer,
-                allowUnreachablePeer,
-                expireAfterSeconds,
-                localOnly,
-                holdUntilMillis,
-                holdSeconds,
-                newAt,
-                quiesce);
+        return withFields(fields -> fields.at = newAt);
     }
 
     /** Returns the part that a retry must repeat. One that gives the same age keeps the time of the first submission. */
@@ -123,69 +83,24 @@ public record JobTarget(
     }
 
     public JobTarget withUnreachablePeerAllowed(boolean allowed) {
-        return withPeerOptions(backupInPeer, allowed);
+        return withFields(fields -> fields.allowUnreachablePeer = allowed);
     }
 
     public JobTarget withBackupInPeer(boolean isInPeer) {
-        return withPeerOptions(isInPeer, allowUnreachablePeer);
-    }
-
-    private JobTarget withPeerOptions(boolean isBackupInPeer, boolean allowsUnreachablePeer) {
-        return new JobTarget(
-                backupId,
-                newGroup,
-                startServers,
-                requirePeerCopy,
-                purge,
-                allCopies,
-                restoreRequestId,
-                isBackupInPeer,
-                allowsUnreachablePeer,
-                expireAfterSeconds,
-                localOnly,
-                holdUntilMillis,
-                holdSeconds,
-                at,
-                quiesce);
+        return withFields(fields -> fields.backupInPeer = isInPeer);
     }
 
     public static JobTarget selectBackupForRestore(String backupId, String restoreRequestId) {
-        return new JobTarget(
-                backupId,
-                null,
-                false,
-                false,
-                false,
-                false,
-                restoreRequestId,
-                false,
-                false,
-                null,
-                false,
-                null,
-                null,
-                null,
-                false);
+        return selectBackup(backupId).withFields(fields -> fields.restoreRequestId = restoreRequestId);
     }
 
     public static JobTarget describeHold(
             boolean allCopies, @Nullable Long holdUntilMillis, @Nullable Long holdSeconds) {
-        return new JobTarget(
-                null,
-                null,
-                false,
-                false,
-                false,
-                allCopies,
-                null,
-                false,
-                false,
-                null,
-                false,
-                holdUntilMillis,
-                holdSeconds,
-                null,
-                false);
+        return NONE.withFields(fields -> {
+            fields.allCopies = allCopies;
+            fields.holdUntilMillis = holdUntilMillis;
+            fields.holdSeconds = holdSeconds;
+        });
     }
 
     /** Returns null for a hold without an end. */
@@ -198,22 +113,11 @@ public record JobTarget(
     }
 
     public static JobTarget describeRecoveryPoint(@Nullable Duration retention, boolean localOnly, boolean quiesces) {
-        return new JobTarget(
-                null,
-                null,
-                false,
-                false,
-                false,
-                false,
-                null,
-                false,
-                false,
-                retention == null ? null : retention.toSeconds(),
-                localOnly,
-                null,
-                null,
-                null,
-                quiesces);
+        return NONE.withFields(fields -> {
+            fields.expireAfterSeconds = retention == null ? null : retention.toSeconds();
+            fields.localOnly = localOnly;
+            fields.quiesce = quiesces;
+        });
     }
 
     public static JobTarget selectBackup(String backupId) {
@@ -221,6 +125,44 @@ public record JobTarget(
     }
 
     public static JobTarget selectRedundantBackup(String backupId) {
-        return new JobTarget(backupId, null, false, true, false);
+        return selectBackup(backupId).withFields(fields -> fields.requirePeerCopy = true);
+    }
+
+    private JobTarget withFields(Consumer<Fields> change) {
+        var fields = new Fields();
+        change.accept(fields);
+        return new JobTarget(
+                fields.backupId,
+                newGroup,
+                startServers,
+                fields.requirePeerCopy,
+                fields.purge,
+                fields.allCopies,
+                fields.restoreRequestId,
+                fields.backupInPeer,
+                fields.allowUnreachablePeer,
+                fields.expireAfterSeconds,
+                fields.localOnly,
+                fields.holdUntilMillis,
+                fields.holdSeconds,
+                fields.at,
+                fields.quiesce);
+    }
+
+    /** A mutable copy of the fields that the factories set. */
+    private final class Fields {
+        private @Nullable String backupId = JobTarget.this.backupId;
+        private boolean requirePeerCopy = JobTarget.this.requirePeerCopy;
+        private boolean purge = JobTarget.this.purge;
+        private boolean allCopies = JobTarget.this.allCopies;
+        private @Nullable String restoreRequestId = JobTarget.this.restoreRequestId;
+        private boolean backupInPeer = JobTarget.this.backupInPeer;
+        private boolean allowUnreachablePeer = JobTarget.this.allowUnreachablePeer;
+        private @Nullable Long expireAfterSeconds = JobTarget.this.expireAfterSeconds;
+        private boolean localOnly = JobTarget.this.localOnly;
+        private @Nullable Long holdUntilMillis = JobTarget.this.holdUntilMillis;
+        private @Nullable Long holdSeconds = JobTarget.this.holdSeconds;
+        private @Nullable PointTime at = JobTarget.this.at;
+        private boolean quiesce = JobTarget.this.quiesce;
     }
 }

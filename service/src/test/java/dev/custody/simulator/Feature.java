@@ -42,7 +42,7 @@ enum Feature {
     BACKUP_DELETION(Kind.OPERATION, run -> {
         run.useBackup(JobAction.COPY_BACKUP, JobTarget.NONE);
         run.awaitJobsBriefly();
-        run.useBackup(JobAction.DELETE_BACKUP, new JobTarget(null, null, false, true, false));
+        run.useBackup(JobAction.DELETE_BACKUP, JobTarget.selectRedundantBackup(""));
     }),
     RESTORE_AS_GROUP(
             Kind.OPERATION, run -> run.useBackup(JobAction.RESTORE_AS_GROUP, new JobTarget(null, CLONE_NAME, false))),

@@ -6,14 +6,12 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.PlanRow;
-import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The jobs of one request ID, which an operator handles as one. A plan with mixed survivors has a job in each region.
@@ -30,20 +28,6 @@ public record RequestJobs(
         Map<String, String> failures,
         List<String> unsubmittedRegions) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-
-    /** A command sends these to both regions, each of which takes its own groups or backups. */
-    private static final Set<JobAction> TWO_REGION_ACTIONS = Set.of(
-            JobAction.PAUSE_MIRROR,
-            JobAction.RESUME_MIRROR,
-            JobAction.DELETE_GROUP,
-            JobAction.CREATE_BACKUP,
-            JobAction.START_SERVERS,
-            JobAction.START_DRILL,
-            JobAction.STOP_DRILL,
-            JobAction.HOLD_BACKUP,
-            JobAction.UNHOLD_BACKUP,
-            JobAction.COPY_BACKUP,
-            JobAction.DELETE_BACKUP);
 
     /** Asks one region for its job. */
     public interface Lookup {
@@ -79,7 +63,7 @@ public record RequestJobs(
                 : 0;
         Map<String, String> failures = new LinkedHashMap<>(answers.failures());
         answers.responses().forEach((regionName, job) -> {
-            if (job.isEmpty() && TWO_REGION_ACTIONS.contains(merged.action())) {
+            if (job.isEmpty() && merged.action().mayRunInBothRegions()) {
                 cluster.getRegion(regionName)
                         .findJobExpiry(requestId)
                         .ifPresent(reason -> failures.put(regionName, reason));
@@ -125,8 +109,7 @@ public record RequestJobs(
 
     /** Returns whether a region that did not answer may have a part. {@link #missingGroupCount} covers plans. */
     public boolean mayHaveSilentPart() {
-        return !failures.isEmpty()
-                && TWO_REGION_ACTIONS.contains(parts.getFirst().action());
+        return !failures.isEmpty() && parts.getFirst().action().mayRunInBothRegions();
     }
 
     public JobView mergeParts() {

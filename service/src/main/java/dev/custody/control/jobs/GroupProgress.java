@@ -15,17 +15,14 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
     static GroupProgress createInitial(JobDefinition.Group group) {
         Long epoch = group.epoch();
         CommandResult result = epoch == null
-                ? new CommandResult(
-                        Outcome.FAILED,
+                ? CommandResult.createFailed(
                         null,
                         group.backupId() != null
                                 ? "backup %s was not among the confirmed backups, or its group's labels are only estimated, so it was not changed; select it by its ID, with a new request ID"
                                         .formatted(group.backupId())
                                 : "the group's primary did not answer at submission, or did not know yet whether the group is split, so nothing was changed; check `custody group show %s`, then submit it with a new request ID"
                                         .formatted(group.name()),
-                        0,
-                        null,
-                        null)
+                        0)
                 : new CommandResult(Outcome.QUEUED, null, "", epoch, null, null);
         return new GroupProgress(1, 0, 0, false, result);
     }
@@ -59,14 +56,7 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
         CommandResult merged = cancelRequested && answer.outcome() == Outcome.INTERRUPTED
                 ? replaceOutcome(
                         Outcome.CANCELLED, "cancelled before its point of no return; " + describeEffect(answer))
-                : new CommandResult(
-                        answer.outcome(),
-                        answer.reason(),
-                        answer.message(),
-                        answer.epoch(),
-                        result.peerTakeoverId() == null ? answer.peerTakeoverId() : result.peerTakeoverId(),
-                        answer.backupId(),
-                        answer.downtimeMillis());
+                : result.peerTakeoverId() == null ? answer : answer.withPeerTakeover(result.peerTakeoverId());
         return new GroupProgress(attempt, generation, term, false, merged);
     }
 

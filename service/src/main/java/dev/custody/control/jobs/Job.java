@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,21 +130,20 @@ public record Job(
         GroupProgress group = groups.get(groupIndex);
         JobDefinition.Group submitted = definition.groups().get(groupIndex);
         GroupRequest.Attempt current = createAttempt(groupIndex, term, dryRun);
-        return switch (definition.parameters().action()) {
-            case TAKEOVER ->
-                new GroupRequest.TakeOver(current, definition.parameters().force(), submitted.planned());
+        JobAction action = definition.parameters().action();
+        boolean force = definition.parameters().force();
+        UUID peerTakeoverId = group.result().peerTakeoverId();
+        return switch (action) {
+            case TAKEOVER -> new GroupRequest.TakeOver(current, force, submitted.planned());
             case RELEASE -> new GroupRequest.Release(current);
-            case RESYNC ->
+            case RESYNC, RESEED ->
                 new GroupRequest.StandDown(
-                        current, group.result().peerTakeoverId(), false, submitted.planned(), submitted.peerEpoch());
-            case RESEED ->
-                new GroupRequest.StandDown(current, group.result().peerTakeoverId(), true, null, submitted.peerEpoch());
-            default ->
-                new GroupRequest.Change(
                         current,
-                        definition.parameters().action(),
-                        resolveTarget(groupIndex),
-                        definition.parameters().force());
+                        peerTakeoverId,
+                        action == JobAction.RESEED,
+                        submitted.planned(),
+                        submitted.peerEpoch());
+            default -> new GroupRequest.Change(current, action, resolveTarget(groupIndex), force);
         };
     }
 

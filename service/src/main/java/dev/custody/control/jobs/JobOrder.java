@@ -2,6 +2,7 @@ package dev.custody.control.jobs;
 
 import dev.custody.model.DependencyGraph;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobAction.Trait;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ public final class JobOrder {
     /** Groups on a cycle stop in any order. */
     JobOrder(JobDefinition definition) {
         List<JobDefinition.Group> groups = definition.groups();
-        if (!definition.parameters().action().stopsInOrder()) {
+        if (!definition.parameters().action().hasTrait(Trait.STOPS_IN_ORDER)) {
             return;
         }
         Set<String> acyclicNames = createGraph(groups).computeChainLengths().keySet();
@@ -34,9 +35,7 @@ public final class JobOrder {
     /** Removes the dependencies that are not among {@code groups}. A job that starts servers dispatches the others first. */
     public static List<JobDefinition.Group> arrangeGroups(JobAction action, List<JobDefinition.Group> groups) {
         DependencyGraph graph = createGraph(groups);
-        Map<String, Integer> lengths = action == JobAction.TAKEOVER || action == JobAction.START_DRILL
-                ? graph.computeChainLengths()
-                : Map.of();
+        Map<String, Integer> lengths = action.hasTrait(Trait.STARTS_IN_ORDER) ? graph.computeChainLengths() : Map.of();
         return groups.stream()
                 .map(group -> group.withJobDependencies(graph.listDependencies(group.name())))
                 .sorted(Comparator.comparingInt(group -> lengths.getOrDefault(group.name(), Integer.MAX_VALUE)))

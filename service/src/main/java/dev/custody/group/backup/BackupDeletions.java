@@ -4,7 +4,7 @@ import dev.custody.custody.Refusal;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
-import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.BackupTable.DeletionVote;
@@ -14,7 +14,6 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.CopyCapacity;
-import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.PointSchedule;
@@ -47,16 +46,45 @@ public final class BackupDeletions {
         this.rules = new ChangeRules(context);
     }
 
-    public void deleteBackup(AttemptRun run, String backupId, JobTarget target) {
-        if (target.allCopies()) {
-            deleteAfterPeerVote(run, backupId);
-        } else if (isAllowed(run, backupId)) {
-            if (target.requirePeerCopy()) {
-                deleteIfPeerKeepsCopy(run, backupId);
-            } else {
-                logDeletion(run, backupId, "");
-            }
+    /** It has no preconditions of its own, because a refusal of all copies is also a vote, which is logged. */
+    public record DeleteAction(BackupDeletions deletions, String backupId, boolean allCopies, boolean requiresPeerCopy)
+            implements GroupAction {
+        @Override
+        public void execute(AttemptRun run) {
+            deletions.runUnlessPeerReliesOnBackup(run, backupId, () -> {
+                if (allCopies) {
+                    deletions.deleteAfterPeerVote(run, backupId);
+                } else if (run.isAllowed(() -> deletions.checkLocalCopy(backupId))) {
+                    if (requiresPeerCopy) {
+                        deletions.deleteIfPeerKeepsCopy(run, backupId);
+                    } else {
+                        deletions.logDeletion(run, backupId, "");
+                    }
+                }
+            });
         }
+    }
+
+    /**
+     * A sender that has not heard of a reseed counts the content of its backup as mirrored, which is true while a takeover can
+     * recover from it. The sender answers a query only after logging the report that the query carries.
+     */
+    private void runUnlessPeerReliesOnBackup(AttemptRun run, String backupId, Runnable deletion) {
+        StoredBackup recoveryBackup = context.getProposed().findRecoveryBackup();
+        if (recoveryBackup == null || !recoveryBackup.label().id().equals(backupId)) {
+            deletion.run();
+            return;
+        }
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+            if (report != null) {
+                deletion.run();
+            } else if (run.isAllowed()) {
+                run.refuseIfPresent(refuse(
+                        RefusalReason.PEER_UNREACHABLE,
+                        "{peer} did not answer, and backup {backup} is the only state of {group} that {local} can take over from. Next: restore the link and repeat this command",
+                        backupId));
+            }
+        });
     }
 
     /**
@@ -127,7 +155,7 @@ public final class BackupDeletions {
                 "{peer} did not answer, and may hold a copy of backup {backup}. Next: restore the link and repeat this command, or delete only the copies in {local} with --created-by REQUEST_ID --region {local}",
                 backupId);
         if (!mirror.mayLinkBeUp()) {
-            run.refuseIfPresent(silence, null);
+            run.refuseIfPresent(silence);
             return;
         }
         var question = new BackupQuestion.VoteOnDeletion(
@@ -145,7 +173,7 @@ public final class BackupDeletions {
     /** Of two such deletions that overlap in the two regions, at least one finds the other pending. */
     private void deleteIfPeerKeepsCopy(AttemptRun run, String backupId) {
         askPeer(run, backupId, new BackupQuestion.DescribeCopy(backupId), peerCopy -> {
-            if (isAllowed(run, backupId) && !run.refuseIfPresent(checkPeerCopy(backupId, peerCopy), null)) {
+            if (run.isAllowed(() -> checkLocalCopy(backupId), () -> checkPeerCopy(backupId, peerCopy))) {
                 logDeletion(
                         run,
                         backupId,
@@ -182,8 +210,7 @@ public final class BackupDeletions {
     private boolean isAllowedInBothRegions(AttemptRun run, String backupId) {
         return !run.answerIfClosed()
                 && !refuseInBothRegions(run, backupId, findObjection(backupId, parseJobId(run)))
-                && !run.refuseIfPresent(
-                        mirror.getCopyQueue().checkNoCopyInProgress(backupId, mirror.findPeerReport()), null);
+                && !run.refuseIfPresent(mirror.getCopyQueue().checkNoCopyInProgress(backupId, mirror.findPeerReport()));
     }
 
     /** The hold or restore for which either region has refused the job may have ended since. */
@@ -204,7 +231,7 @@ public final class BackupDeletions {
                 && (refusal.reason() == RefusalReason.BACKUP_HELD || refusal.reason() == RefusalReason.BACKUP_IN_USE)) {
             logVote(backupId, new DeletionVote(parseJobId(run), false));
         }
-        return run.refuseIfPresent(refusal, null);
+        return run.refuseIfPresent(refusal);
     }
 
     private void logVote(String backupId, DeletionVote vote) {
@@ -222,10 +249,6 @@ public final class BackupDeletions {
         return Names.parseJobRequestId(run.attempt().requestId());
     }
 
-    private boolean isAllowed(AttemptRun run, String backupId) {
-        return !run.answerIfClosed() && !run.refuseIfPresent(checkLocalCopy(backupId), null);
-    }
-
     private @Nullable Refusal checkLocalCopy(String backupId) {
         StoredBackup backup = context.getProposed().findBackup(backupId);
         return backup == null ? rules.checkBackupExists(backupId) : rules.checkBackupDeletion(backup);
@@ -235,14 +258,12 @@ public final class BackupDeletions {
         if (!run.attempt().dryRun() && !isScheduledPoint(backupId)) {
             mirror.getCopyQueue().cancelCopies(backupId);
         }
-        run.finish(
-                CommandResults.createDone(
-                        (isScheduledPoint(backupId)
-                                        ? "scheduled point %s will be deleted in %d hours, unless it is held then"
-                                                .formatted(backupId, PointSchedule.REMOVAL_DELAY.toHours())
-                                        : RequestTable.formatBackupDeletion(backupId))
-                                + messageSuffix,
-                        context.getProposed().getCustody().current().epoch()),
+        run.finishAsDone(
+                (isScheduledPoint(backupId)
+                                ? "scheduled point %s will be deleted in %d hours, unless it is held then"
+                                        .formatted(backupId, PointSchedule.REMOVAL_DELAY.toHours())
+                                : RequestTable.formatBackupDeletion(backupId))
+                        + messageSuffix,
                 entry -> new GroupCommand.DeleteBackup(entry, backupId));
     }
 

@@ -1,10 +1,11 @@
 package dev.custody.group.backup;
 
+import dev.custody.custody.Refusal;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.BackupRetention;
 import dev.custody.group.primary.ChangeRules;
-import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.StoredBackup;
@@ -13,11 +14,11 @@ import dev.custody.mirror.BackupReply;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.HoldRecord;
-import dev.custody.model.Outcome;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Holds backups on an operator's request, and sends each changed {@link HoldRecord} until the peer has confirmed it. */
 public final class BackupHolds {
@@ -35,37 +36,54 @@ public final class BackupHolds {
         this.mirror = mirror;
     }
 
-    /** A change of one copy also applies to a copy that is still being made from it. */
-    public void setHold(AttemptRun run, Backup label, boolean held, boolean allCopies) {
-        if (!held && run.refuseIfPresent(new ChangeRules(context).checkBackupNotLocked(label), null)) {
-            return;
+    /** Holds or unholds a backup. {@code endMillis} is null unless the hold has an end. */
+    public record HoldAction(
+            BackupHolds holds,
+            Backup label,
+            boolean held,
+            boolean allCopies,
+            @Nullable Long endMillis) implements GroupAction {
+        @Override
+        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+            return held ? null : rules.checkBackupNotLocked(label);
         }
+
+        @Override
+        public void execute(AttemptRun run) {
+            if (endMillis == null) {
+                holds.setHold(run, label, held, allCopies);
+            } else {
+                holds.lockBackup(run, label, endMillis);
+            }
+        }
+    }
+
+    /** A change of one copy also applies to a copy that is still being made from it. */
+    private void setHold(AttemptRun run, Backup label, boolean held, boolean allCopies) {
         String unheldText = new BackupRetention(context).isDueToExpire(label)
                 ? "not held; it has expired, and will now be deleted"
                 : "not held";
         HoldRecord holdRecord = allCopies || isBeingCopied(label) ? createChange(label, held) : null;
         (allCopies ? awaitPeer(run) : run)
-                .finish(
-                        createDone("backup %s is %s".formatted(label.id(), held ? "held" : unheldText)),
+                .finishAsDone(
+                        "backup %s is %s".formatted(label.id(), held ? "held" : unheldText),
                         entry -> new GroupCommand.SetHold(entry, label.id(), held, allCopies, holdRecord));
     }
 
     /** Holds all copies until {@code endMillis}, independently of any other hold. */
-    public void lockBackup(AttemptRun run, Backup label, long endMillis) {
+    private void lockBackup(AttemptRun run, Backup label, long endMillis) {
         HoldRecord holdRecord =
                 label.holdRecord().withLock(endMillis, context.getLoop().getWallClockMillis());
         Instant endTime = Instant.ofEpochSecond(holdRecord.lockEndMillis() / 1_000);
         if (holdRecord.isLocked()) {
             awaitPeer(run)
-                    .finish(
-                            createDone("backup %s is held until %s".formatted(label.id(), endTime)),
+                    .finishAsDone(
+                            "backup %s is held until %s".formatted(label.id(), endTime),
                             entry -> new GroupCommand.LockBackup(entry, label.id(), holdRecord));
         } else {
             String message =
                     "the end of the hold, %s, has passed on the clock of the group's primary".formatted(endTime);
-            run.finish(
-                    new CommandResult(Outcome.FAILED, null, message, getEpoch(), null, null),
-                    GroupCommand.CloseAttempt::new);
+            run.closeAttempt(CommandResult.createFailed(null, message, run.getEpoch()));
         }
     }
 
@@ -150,13 +168,5 @@ public final class BackupHolds {
                         context.getRegions().localRegion(),
                         held,
                         context.getLoop().getWallClockMillis());
-    }
-
-    private CommandResult createDone(String message) {
-        return CommandResults.createDone(message, getEpoch());
-    }
-
-    private long getEpoch() {
-        return context.getProposed().getCustody().current().epoch();
     }
 }

@@ -2,11 +2,13 @@ package dev.custody.group.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.custody.Refusal;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.BackupLosses;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.CrossGroupClient;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -18,7 +20,6 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
-import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.RecoveryTimeline;
@@ -54,53 +55,62 @@ public final class CloneSource {
         this.catalog = catalog;
     }
 
-    public void restoreAsGroup(AttemptRun run, StoredBackup backup, JobTarget target, boolean force) {
-        var clone = new BackupTable.Clone(
-                run.attempt().requestId(),
-                backup.label().id(),
-                requireNonNull(target.newGroup()),
-                target.startServers(),
-                false,
-                force,
-                false);
-        beginClone(run, clone, backup.layout(), null);
+    public record RestoreAsGroupAction(
+            CloneSource source, StoredBackup backup, String newGroup, boolean startsServers, boolean force)
+            implements GroupAction {
+        @Override
+        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+            return rules.checkBackupHasDisks(backup);
+        }
+
+        @Override
+        public void execute(AttemptRun run) {
+            var clone = new BackupTable.Clone(
+                    run.attempt().requestId(), backup.label().id(), newGroup, startsServers, false, force, false);
+            source.beginClone(run, clone, backup.layout(), null);
+        }
     }
 
-    /** {@code standbyAgeMillis} is the age of the newest snapshot. */
-    public void startDrill(AttemptRun run, JobTarget target, boolean force, @Nullable Long standbyAgeMillis) {
-        GroupState state = context.getProposed();
-        StoredBackup point = target.backupId() == null ? null : state.findBackup(target.backupId());
-        Layout layout = point != null
-                ? point.layout()
-                : state.getChain().getNewest().snapshot().layout();
-        if (!run.refuseIfPresent(new ChangeRules(context).checkDrill(), null)) {
+    /** Clones {@code point} or, if that is null, the newest snapshot, whose age is {@code standbyAgeMillis}. */
+    public record DrillAction(
+            CloneSource source,
+            @Nullable StoredBackup point,
+            @Nullable Long standbyAgeMillis,
+            boolean startsServers,
+            boolean force)
+            implements GroupAction {
+        @Override
+        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+            return rules.checkDrill();
+        }
+
+        @Override
+        public void execute(AttemptRun run) {
+            PrimaryContext context = run.context();
+            String requestId = run.attempt().requestId();
             String snapshotName = point != null ? point.label().id() : context.generateBackupId();
-            beginClone(
+            Layout layout = point != null
+                    ? point.layout()
+                    : context.getProposed().getChain().getNewest().snapshot().layout();
+            Long ageMillis = point == null
+                    ? standbyAgeMillis
+                    : Long.valueOf(Math.max(
+                            0,
+                            context.getLoop().getWallClockMillis()
+                                    - point.label().sealTimeMillis()));
+            String drillName = Names.formatDrillName(context.getGroupName());
+            source.beginClone(
                     run,
-                    new BackupTable.Clone(
-                            run.attempt().requestId(),
-                            snapshotName,
-                            Names.formatDrillName(context.getGroupName()),
-                            target.startServers(),
-                            false,
-                            force,
-                            false),
+                    new BackupTable.Clone(requestId, snapshotName, drillName, startsServers, false, force, false),
                     requireNonNull(layout),
                     RecoveryTimeline.createForDrillOrigin(
-                            run.attempt().requestId(),
-                            run.attempt().jobDependencies(),
-                            point == null
-                                    ? standbyAgeMillis
-                                    : Long.valueOf(Math.max(
-                                            0,
-                                            context.getLoop().getWallClockMillis()
-                                                    - point.label().sealTimeMillis()))));
+                            requestId, run.attempt().jobDependencies(), ageMillis));
         }
     }
 
     /** The clone no longer reads from this group. */
     public void releaseOrigin(GroupRequest.ReleaseOrigin request, Consumer<GroupReply> respond) {
-        CommandResult released = CommandResults.createDone("released", getEpoch());
+        CommandResult released = CommandResults.createDone("released", context.getProposedEpoch());
         recordCreation(request.requestId(), released);
         if (context.getProposed().getBackups().findClone(request.requestId()) != null) {
             context.propose(new GroupCommand.EndClone(request.requestId()));
@@ -119,8 +129,7 @@ public final class CloneSource {
     private void beginClone(
             AttemptRun run, BackupTable.Clone clone, Layout layout, @Nullable RecoveryTimeline timeline) {
         if (run.attempt().dryRun()) {
-            Consumer<CommandResult> answer =
-                    result -> run.finish(describeResult(clone, result), GroupCommand.CloseAttempt::new);
+            Consumer<CommandResult> answer = result -> run.closeAttempt(describeResult(clone, result));
             if (!catalog.isPlaced(clone.groupName())) {
                 answer.accept(CommandResults.createDone("", 0));
                 return;
@@ -135,7 +144,7 @@ public final class CloneSource {
                     () -> answer.accept(new CommandResult(Outcome.FAILED, null, silence, 0, null, null)));
         } else {
             run.finish(
-                    CommandResults.createRunning("creating group " + clone.groupName(), getEpoch()),
+                    CommandResults.createRunning("creating group " + clone.groupName(), context.getProposedEpoch()),
                     entry -> new GroupCommand.BeginClone(
                             entry, clone, context.getRegions().localRegion(), timeline));
         }
@@ -193,7 +202,12 @@ public final class CloneSource {
                         + (backup == null ? "" : BackupLosses.describeLosses(backup))
                 : creation.message();
         return new CommandResult(
-                creation.outcome(), creation.reason(), message, getEpoch(), null, point == null ? null : point.id());
+                creation.outcome(),
+                creation.reason(),
+                message,
+                context.getProposedEpoch(),
+                null,
+                point == null ? null : point.id());
     }
 
     private boolean isUndecided(String requestId) {
@@ -249,9 +263,5 @@ public final class CloneSource {
         return context.getChangeSizes()
                 .countChanges(Layers.EMPTY, backup.layerId(), backup.layout())
                 .dataBytes();
-    }
-
-    private long getEpoch() {
-        return context.getProposed().getCustody().current().epoch();
     }
 }

@@ -7,6 +7,7 @@ import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.LagControl;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.state.GroupCommand;
@@ -15,7 +16,6 @@ import dev.custody.group.state.RecoveryPoints;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
-import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.UUID;
@@ -44,53 +44,50 @@ public final class PointCreation {
         this.mirror = mirror;
     }
 
-    public void createManualPoint(AttemptRun run, JobTarget target) {
-        if (!isManualPointAllowed(run)) {
-            return;
+    /** {@code retentionSeconds} is null for a point that stays until it is deleted. */
+    public record CreateAction(
+            PointCreation creation, @Nullable Long retentionSeconds, boolean localOnly, boolean quiesce)
+            implements GroupAction {
+        @Override
+        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+            return rules.checkRecoveryPoint(expectedEpoch, Backup.Cause.MANUAL);
         }
-        if (!target.quiesce() || run.attempt().dryRun()) {
-            logManualPoint(run, target, null);
-            return;
+
+        @Override
+        public void execute(AttemptRun run) {
+            if (!quiesce || run.attempt().dryRun()) {
+                creation.logManualPoint(run, this, null);
+                return;
+            }
+            new GroupFreeze(run.context(), failure -> {
+                        if (run.isAllowed()) {
+                            creation.logManualPoint(run, this, failure);
+                        }
+                    })
+                    .startFreeze(creation.servers, creation.lag.computeRestriction());
         }
-        new GroupFreeze(context, failure -> {
-                    if (isManualPointAllowed(run)) {
-                        logManualPoint(run, target, failure);
-                    }
-                })
-                .startFreeze(servers, lag.computeRestriction());
     }
 
-    private boolean isManualPointAllowed(AttemptRun run) {
-        return !run.answerIfClosed()
-                && !run.refuseIfPresent(
-                        new ChangeRules(context)
-                                .checkRecoveryPoint(run.attempt().expectedEpoch(), Backup.Cause.MANUAL),
-                        null);
-    }
-
-    private void logManualPoint(AttemptRun run, JobTarget target, @Nullable String freezeFailure) {
-        String backupId = run.attempt().dryRun() ? null : context.generateBackupId();
+    private void logManualPoint(AttemptRun run, CreateAction action, @Nullable String freezeFailure) {
+        String backupId = run.generateBackupId();
         String message = backupId == null ? "a backup would be created" : "created backup " + backupId;
+        var result = new CommandResult(Outcome.DONE, null, message, run.getEpoch(), null, backupId);
+        if (freezeFailure != null) {
+            message += ", which is only crash-consistent, because " + freezeFailure;
+            result = result.withOutcome(Outcome.FAILED, RefusalReason.NOT_QUIESCED, message);
+        }
         run.finish(
-                freezeFailure == null
-                        ? new CommandResult(Outcome.DONE, null, message, getEpoch(), null, backupId)
-                        : new CommandResult(
-                                Outcome.FAILED,
-                                RefusalReason.NOT_QUIESCED,
-                                message + ", which is only crash-consistent, because " + freezeFailure,
-                                getEpoch(),
-                                null,
-                                backupId),
+                result,
                 entry -> new GroupCommand.CreateRecoveryPoint(
                         entry,
                         requireNonNull(backupId),
                         context.getRegions().localRegion(),
                         entry.timeMillis(),
-                        target.expireAfterSeconds() == null ? null : target.expireAfterSeconds() * 1_000,
-                        target.localOnly(),
-                        target.localOnly() ? null : generateSnapshotId(),
+                        action.retentionSeconds() == null ? null : action.retentionSeconds() * 1_000,
+                        action.localOnly(),
+                        action.localOnly() ? null : generateSnapshotId(),
                         null,
-                        target.quiesce() ? freezeFailure == null : null));
+                        action.quiesce() ? freezeFailure == null : null));
     }
 
     /** Keeps the present state, from which the next entry removes disks. Returns the backup's ID. */
@@ -145,7 +142,8 @@ public final class PointCreation {
     }
 
     private boolean isScheduledPointAllowed() {
-        Refusal refusal = new ChangeRules(context).checkRecoveryPoint(getEpoch(), Backup.Cause.SCHEDULE);
+        Refusal refusal =
+                new ChangeRules(context).checkRecoveryPoint(context.getProposedEpoch(), Backup.Cause.SCHEDULE);
         refusalTimeMillis = refusal != null && refusal.reason() == RefusalReason.LIMIT_EXCEEDED
                 ? context.getLoop().getWallClockMillis()
                 : null;
@@ -184,7 +182,7 @@ public final class PointCreation {
         StoredBackup newest = context.getProposed().getPoints().findNewestScheduled();
         return newest == null
                 || (hasPeriodEnded(newest.label().sealTimeMillis(), timeMillis)
-                        && (newest.label().epoch() != getEpoch()
+                        && (newest.label().epoch() != context.getProposedEpoch()
                                 || newest.label().retentionMillis() != null
                                 || context.getProposed()
                                         .hasContentChangedAfter(
@@ -199,9 +197,5 @@ public final class PointCreation {
     /** Returns null while the mirror is behind. The point is then copied later. */
     private @Nullable UUID generateSnapshotId() {
         return mirror.getSender().canMirrorNewPoint(mirror.findPeerReport()) ? context.generateId() : null;
-    }
-
-    private long getEpoch() {
-        return context.getProposed().getCustody().current().epoch();
     }
 }

@@ -85,7 +85,6 @@ public record PointSelection(PrimaryContext context, long timeMillis) {
                 ? ". Next: custody backup list {group} --cause schedule"
                 : ". Candidates: " + nearest + ". Next: custody backup restore ID";
         run.refuseIfPresent(
-                context.getRules().refuse(reason, causeFormat.formatted(Instant.ofEpochMilli(timeMillis)) + nextStep),
-                null);
+                context.getRules().refuse(reason, causeFormat.formatted(Instant.ofEpochMilli(timeMillis)) + nextStep));
     }
 }

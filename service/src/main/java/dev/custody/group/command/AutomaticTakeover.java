@@ -33,15 +33,15 @@ public final class AutomaticTakeover {
 
     private final PrimaryContext context;
     private final GroupMirror mirror;
-    private final CustodyCommands commands;
+    private final GroupActions actions;
 
     /** The monotonic time at which the logged {@link TakeoverDamping} was current. */
     private long dampingMillis;
 
-    public AutomaticTakeover(PrimaryContext context, GroupMirror mirror, CustodyCommands commands) {
+    public AutomaticTakeover(PrimaryContext context, GroupMirror mirror, GroupActions actions) {
         this.context = context;
         this.mirror = mirror;
-        this.commands = commands;
+        this.actions = actions;
         this.dampingMillis = context.getLoop().getMonotonicMillis();
     }
 
@@ -56,7 +56,7 @@ public final class AutomaticTakeover {
                 && hasSilenceLasted(nowMillis, requireNonNull(periodMillis))
                 && !mirror.getLinkHandover().isHandoverExpected()
                 && mirror.getStandbyLease().confirmLeasesEnded(nowMillis)) {
-            takeOver(state);
+            takeOver();
         }
     }
 
@@ -131,15 +131,8 @@ public final class AutomaticTakeover {
     }
 
     /** A forced takeover decides at once. The job API refuses a request ID of this form, so none can collide. */
-    private void takeOver(GroupState state) {
-        var attempt = new GroupRequest.Attempt(
-                REQUEST_ID_PREFIX + context.generateId(),
-                1,
-                context.getLog().getTerm(),
-                state.getCustody().current().epoch(),
-                state.getRequests().getRecordCount(),
-                AuditEvent.AUTOMATIC_ACTOR,
-                false);
-        commands.takeOver(new GroupRequest.TakeOver(attempt, true), _ -> {});
+    private void takeOver() {
+        var attempt = context.createAttempt(REQUEST_ID_PREFIX + context.generateId(), 1, AuditEvent.AUTOMATIC_ACTOR);
+        actions.takeOver(new GroupRequest.TakeOver(attempt, true), _ -> {});
     }
 }

@@ -75,8 +75,7 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
         Refusal refusal = rules.checkNotFlagged();
         return refusal != null
                 ? refusal
-                : rules.checkRecoveryPoint(
-                        context.getProposed().getCustody().current().epoch(), Backup.Cause.REMOVE_DISKS);
+                : rules.checkRecoveryPoint(context.getProposedEpoch(), Backup.Cause.REMOVE_DISKS);
     }
 
     /** Lists the managed servers that lose a disk, and can still flush to it. An instance on a node that is down is only fenced. */

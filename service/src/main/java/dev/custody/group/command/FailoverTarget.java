@@ -16,18 +16,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The standby's side of a planned failover: takes over once it holds the final snapshot of a release that asks it to. */
-public final class FailoverTarget {
+final class FailoverTarget {
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private boolean isCheckingPeer;
 
-    public FailoverTarget(PrimaryContext context, GroupMirror mirror) {
+    FailoverTarget(PrimaryContext context, GroupMirror mirror) {
         this.context = context;
         this.mirror = mirror;
     }
 
     /** The logged record may be old, and the peer may have taken custody back since, so it is read afresh. */
-    public void advance() {
+    void advance() {
         if (isCheckingPeer || findCompleteRelease() == null) {
             return;
         }
@@ -62,13 +62,9 @@ public final class FailoverTarget {
         String requestId = state.getRequests().findEntry(release.requestId()) == null
                 ? release.requestId()
                 : release.requestId() + "/" + epoch;
-        var entry = new RequestTable.Entry(
-                requestId,
-                JobAction.TAKEOVER,
-                1,
-                requireNonNull(release.failoverOperator()),
-                context.getLoop().getWallClockMillis(),
-                CommandResults.createDone("active at epoch " + epoch + RequestTable.PEER_FAILOVER_SUFFIX, epoch));
+        var result = CommandResults.createDone("active at epoch " + epoch + RequestTable.PEER_FAILOVER_SUFFIX, epoch);
+        var entry = context.createEntry(
+                requestId, JobAction.TAKEOVER, 1, requireNonNull(release.failoverOperator()), result);
         var timeline = RecoveryTimeline.createForActivation(
                 release.requestId(),
                 epoch,

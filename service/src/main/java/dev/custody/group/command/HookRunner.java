@@ -61,13 +61,13 @@ final class HookRunner {
     }
 
     private void startHook(String hookName, RecoveryTimeline timeline) {
-        long epoch = getEpoch();
+        long epoch = context.getProposedEpoch();
         var run = hooks.runHook(
                 hookName, new Hooks.Event(context.getGroupName(), epoch, timeline.requestId(), servers.mapHosts()));
         runs.put(hookName, run);
         run.thenAccept(failure -> context.getLoop().execute(() -> {
             RecoveryTimeline current = context.getProposed().findActiveTimeline();
-            if (runs.remove(hookName, run) && current != null && getEpoch() == epoch) {
+            if (runs.remove(hookName, run) && current != null && context.getProposedEpoch() == epoch) {
                 failure.ifPresentOrElse(
                         cause -> recordFailure(current, hookName, cause),
                         () -> logResult(
@@ -89,10 +89,6 @@ final class HookRunner {
             String note = "hook %s failed: %s".formatted(hookName, cause);
             logResult(timeline.withStartup(timeline.startup().withNote(note)), note, "failed");
         }
-    }
-
-    private long getEpoch() {
-        return context.getProposed().getCustody().current().epoch();
     }
 
     private void logResult(RecoveryTimeline timeline, String detail, String outcome) {

@@ -3,21 +3,31 @@ package dev.custody.group.command;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.custody.custody.PeerRecord;
+import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
+import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.PlannedCustody;
+import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -47,15 +57,84 @@ public final class PeerSteps {
         }
     }
 
+    /**
+     * A restore in place whose backup is only in the peer region. For the command, the wait has ended without
+     * the copy, so the peer is asked for the reason. A dry run precedes the copy.
+     *
+     * @param restore runs the restore, if the backup has arrived after all
+     */
+    record RestoreAfterCopyAction(
+            PrimaryContext context,
+            GroupMirror mirror,
+            UnmanagedClientCheck clientCheck,
+            String backupId,
+            boolean force,
+            Runnable restore)
+            implements GroupAction {
+        @Override
+        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+            return rules.checkOwnership(expectedEpoch);
+        }
+
+        @Override
+        public void execute(AttemptRun run) {
+            mirror.askPeer(createCopyQuestion(run.attempt(), backupId), reply -> {
+                if (context.getProposed().findBackupOrFork(backupId) != null) {
+                    restore.run();
+                } else if (run.attempt().dryRun() && reply != null && reply.result() == null) {
+                    predictRestore(run);
+                } else if (!run.answerIfClosed()) {
+                    run.refuseIfPresent(refuseMissingCopy(reply));
+                }
+            });
+        }
+
+        private void predictRestore(AttemptRun run) {
+            var limits = new StateLimits(context);
+            String message = "backup %s is copied from %s, and then restored"
+                    .formatted(backupId, context.getRegions().peerRegion());
+            mirror.awaitFreshReport(null, report -> {
+                if (run.isAllowed(
+                        () -> limits.checkChange(run.action()),
+                        limits::checkCopyAndRestore,
+                        () -> new ChangeRules(context).checkRestoreAgainstPeer(report))) {
+                    clientCheck.runWithoutClients(
+                            run, force, () -> run.finishAsDone(message, GroupCommand.CloseAttempt::new));
+                }
+            });
+        }
+
+        /** Says why the peer's copy for a restore has not arrived. {@code reply} is null if the peer did not answer. */
+        private Refusal refuseMissingCopy(BackupReply.@Nullable CopyResult reply) {
+            CommandResult copy = reply == null ? null : reply.result();
+            if (copy == null) {
+                return context.getRules()
+                        .refuse(
+                                reply == null ? RefusalReason.PEER_UNREACHABLE : RefusalReason.COPY_IN_PROGRESS,
+                                "nothing was restored, because {peer} stopped answering before backup " + backupId
+                                        + " had arrived. A copy that has begun continues. Next: repeat this command");
+            }
+            return copy.outcome() == Outcome.DONE
+                    ? context.getRules()
+                            .refuse(
+                                    RefusalReason.UNKNOWN_BACKUP,
+                                    "the copy of backup " + backupId
+                                            + " in {local} has been deleted. Next: repeat this command with a new request ID")
+                    : new Refusal(
+                            Objects.requireNonNullElse(copy.reason(), RefusalReason.UNKNOWN_BACKUP),
+                            "nothing was restored, because the backup was not copied: " + copy.message());
+        }
+    }
+
     private final PrimaryContext context;
     private final GroupMirror mirror;
-    private final GroupChanges changes;
+    private final GroupActions actions;
     private final List<Wait> waits = new ArrayList<>();
 
-    public PeerSteps(PrimaryContext context, GroupMirror mirror, GroupChanges changes) {
+    public PeerSteps(PrimaryContext context, GroupMirror mirror, GroupActions actions) {
         this.context = context;
         this.mirror = mirror;
-        this.changes = changes;
+        this.actions = actions;
     }
 
     public void awaitStep(GroupRequest.AwaitPeerStep request, Runnable respond) {
@@ -79,22 +158,17 @@ public final class PeerSteps {
 
     /** The peer's side: runs the copy like an operator's, under an ID that a repeated question and a retried restore join. */
     public BackupReply answerCopyQuestion(BackupQuestion.CopyForRestore question) {
+        if (question.dryRun()) {
+            return new BackupReply.CopyResult(predictRefusal(question));
+        }
         String requestId = UUID.nameUUIDFromBytes(("copy for restore:" + question.restoreRequestId()).getBytes(UTF_8))
                 .toString();
-        RequestTable requests = context.getProposed().getRequests();
-        var attempt = new GroupRequest.Attempt(
-                requestId,
-                question.attemptNumber(),
-                context.getLog().getTerm(),
-                context.getProposed().getCustody().current().epoch(),
-                requests.getRecordCount(),
-                question.operator(),
-                false);
-        changes.runChange(
+        var attempt = context.createAttempt(requestId, question.attemptNumber(), question.operator());
+        actions.runChange(
                 new AttemptRun(context, attempt, JobAction.COPY_BACKUP, _ -> {}, () -> {}),
                 JobTarget.selectBackupForRestore(question.backupId(), question.restoreRequestId()),
                 false);
-        RequestTable.Entry entry = requests.findEntry(requestId);
+        RequestTable.Entry entry = context.getProposed().getRequests().findEntry(requestId);
         return new BackupReply.CopyResult(
                 entry != null
                                 && entry.answersAttempt(attempt.number())
@@ -103,8 +177,21 @@ public final class PeerSteps {
                         : null);
     }
 
-    static BackupQuestion.CopyForRestore createCopyQuestion(GroupRequest.Attempt restore, String backupId) {
-        return new BackupQuestion.CopyForRestore(backupId, restore.requestId(), restore.number(), restore.operator());
+    private @Nullable CommandResult predictRefusal(BackupQuestion.CopyForRestore question) {
+        var rules = new ChangeRules(context);
+        long epoch = context.getProposedEpoch();
+        var copy =
+                new CopyBackupAction(mirror, Names.removeForkSuffix(question.backupId()), question.restoreRequestId());
+        Refusal refusal = Refusal.findFirst(
+                () -> actions.checkChange(JobAction.COPY_BACKUP, question.backupId()),
+                () -> copy.checkPreconditions(rules, epoch),
+                () -> rules.checkBackupCopy(true));
+        return refusal == null ? null : CommandResults.createRefused(refusal, epoch, null);
+    }
+
+    private static BackupQuestion.CopyForRestore createCopyQuestion(GroupRequest.Attempt restore, String backupId) {
+        return new BackupQuestion.CopyForRestore(
+                backupId, restore.requestId(), restore.number(), restore.operator(), restore.dryRun());
     }
 
     private boolean isStepPending(GroupRequest.AwaitPeerStep request) {

@@ -1,11 +1,18 @@
 package dev.custody.group.command;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.custody.PeerRecord;
+import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.peer.PeerContact;
+import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
@@ -21,10 +28,45 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs the result of a release or a deletion, which has acted in this region and is still running. It is done once the
- * peer holds the final snapshot, and fails if the mirror cannot deliver that. The mirror keeps trying after a failure.
+ * Logs the result of a release, a deletion or a failover, which has acted in this region and is still running. The first two are done once the
+ * peer holds the final snapshot, and fail if the mirror cannot deliver that. The mirror keeps trying after a failure.
  */
 final class ReleaseCompletion {
+    /** Stops the servers and takes the final snapshot. */
+    record ReleaseAction(ReleaseCompletion completion, ServerControl servers) implements GroupAction {
+        @Override
+        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+            return rules.checkOwnership(expectedEpoch);
+        }
+
+        @Override
+        public void execute(AttemptRun run) {
+            if (!run.attempt().dryRun()) {
+                release(run);
+                return;
+            }
+            // A release needs no peer, and learns only afterwards whether the final snapshot arrives.
+            completion.mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+                CommandResult failure = completion.predictFailure(report);
+                if (failure != null) {
+                    run.closeAttempt(failure);
+                } else if (run.isAllowed()) {
+                    release(run);
+                }
+            });
+        }
+
+        private void release(AttemptRun run) {
+            servers.runAfterStop(run, stop -> {
+                String message =
+                        "released at epoch " + run.getEpoch() + CommandResults.describeUnstopped(stop.result());
+                run.finish(
+                        CommandResults.createRunning(message, run.getEpoch()),
+                        entry -> new GroupCommand.Release(entry, run.context().generateId()));
+            });
+        }
+    }
+
     private final PrimaryContext context;
     private final GroupMirror mirror;
     private final RegionCustody initialCustody;
@@ -47,7 +89,7 @@ final class ReleaseCompletion {
             blockedSinceMillis = context.getLoop().getMonotonicMillis();
         }
         for (RequestTable.Entry entry : runningEntries) {
-            CommandResult result = findResult(entry);
+            CommandResult result = entry.action() == JobAction.FAILOVER ? findFailoverResult(entry) : findResult(entry);
             if (result != null) {
                 context.propose(new GroupCommand.CloseAttempt(
                         entry.withResult(result, context.getLoop().getWallClockMillis())));
@@ -70,16 +112,36 @@ final class ReleaseCompletion {
                 && !custody.splitBrainRisk()
                 && custody.demotion() == null) {
             long epoch = custody.current().epoch();
-            var entry = new RequestTable.Entry(
+            String message = "released at epoch %d, because the group is deleted".formatted(epoch);
+            var entry = context.createEntry(
                     "automatic/" + context.generateId(),
                     JobAction.RELEASE,
                     1,
                     AuditEvent.AUTOMATIC_ACTOR,
-                    context.getLoop().getWallClockMillis(),
-                    CommandResults.createDone(
-                            "released at epoch %d, because the group is deleted".formatted(epoch), epoch));
+                    CommandResults.createDone(message, epoch));
             context.propose(new GroupCommand.Release(entry, context.generateId()));
         }
+    }
+
+    /** Returns null until custody has settled. The running entry holds the time that the servers took to stop, and names those that did not. */
+    private @Nullable CommandResult findFailoverResult(RequestTable.Entry running) {
+        RegionCustody custody = context.getProposed().getCustody();
+        long epoch = custody.current().epoch();
+        if (custody.current().isReleased() && !custody.splitBrainRisk()) {
+            return null;
+        }
+        if (custody.current().isStandby() && !custody.atFork()) {
+            long handoverMillis = Math.max(0, context.getLoop().getWallClockMillis() - running.timeMillis());
+            String message = "active in %s at epoch %d with every write"
+                    .formatted(context.getRegions().peerRegion(), epoch);
+            return CommandResults.createDone(message + running.result().message(), epoch)
+                    .withDowntime(requireNonNull(running.result().downtimeMillis()) + handoverMillis);
+        }
+        String template = (custody.current().isActive()
+                        ? "{local} took custody back"
+                        : "{peer} took over without the final snapshot")
+                + " before the failover had finished; no data was discarded. Next: custody group show {group}";
+        return CommandResult.createFailed(null, context.getRules().formatMessage(template), epoch);
     }
 
     /** Returns null while the final snapshot may still arrive. */
@@ -96,7 +158,7 @@ final class ReleaseCompletion {
                                         state.getChain().getNewest().snapshot().id())
                 : custody.current().isStandby() && !custody.atFork();
         if (isDelivered) {
-            return createResult(entry.result(), Outcome.DONE, null, "");
+            return entry.result().withOutcome(Outcome.DONE, null, entry.result().message());
         }
         if (!isCurrentRelease || custody.demotion() != null) {
             return createFailure(
@@ -107,8 +169,7 @@ final class ReleaseCompletion {
     }
 
     /** Returns the failure with which a release would end, or null. {@code report} is the peer's fresh answer, or null. */
-    @Nullable
-    CommandResult predictFailure(@Nullable PeerReport report) {
+    private @Nullable CommandResult predictFailure(@Nullable PeerReport report) {
         Protection cause = report == null
                 ? Protection.PEER_UNREACHABLE
                 : report.record().custody().isActive() ? Protection.SPLIT : mirror.computeDeliveryState();
@@ -120,16 +181,11 @@ final class ReleaseCompletion {
         if (!isBlocked) {
             return null;
         }
-        long epoch = context.getProposed().getCustody().current().epoch();
+        long epoch = context.getProposedEpoch();
         String template = "{local} would be released at epoch %d, but {peer} would lack the final snapshot (%s)"
                 .formatted(epoch, cause.name().toLowerCase(Locale.ROOT));
-        return new CommandResult(
-                Outcome.FAILED,
-                RefusalReason.FINAL_SNAPSHOT_MISSING,
-                context.getRules().formatMessage(template),
-                epoch,
-                null,
-                null);
+        return CommandResult.createFailed(
+                RefusalReason.FINAL_SNAPSHOT_MISSING, context.getRules().formatMessage(template), epoch);
     }
 
     /** A new primary in either region has no contact yet, which says nothing about the peer until a timeout has passed. */
@@ -171,16 +227,7 @@ final class ReleaseCompletion {
     }
 
     private CommandResult createFailure(RequestTable.Entry entry, String template) {
-        return createResult(
-                entry.result(),
-                Outcome.FAILED,
-                RefusalReason.FINAL_SNAPSHOT_MISSING,
-                "; " + context.getRules().formatMessage(template));
-    }
-
-    private static CommandResult createResult(
-            CommandResult running, Outcome outcome, @Nullable RefusalReason reason, String messageSuffix) {
-        return new CommandResult(
-                outcome, reason, running.message() + messageSuffix, running.epoch(), null, running.backupId());
+        String message = entry.result().message() + "; " + context.getRules().formatMessage(template);
+        return entry.result().withOutcome(Outcome.FAILED, RefusalReason.FINAL_SNAPSHOT_MISSING, message);
     }
 }

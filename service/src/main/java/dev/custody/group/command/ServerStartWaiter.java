@@ -90,13 +90,9 @@ public record ServerStartWaiter(
         if (result.outcome() == Outcome.DONE || entry == null) {
             sendResult.run();
         } else if (!context.isStopped()) {
-            context.propose(new GroupCommand.CloseAttempt(new RequestTable.Entry(
-                    Names.formatServerFailureId(requestId),
-                    entry.action(),
-                    entry.attemptNumber(),
-                    entry.operator(),
-                    context.getLoop().getWallClockMillis(),
-                    result)));
+            String failureId = Names.formatServerFailureId(requestId);
+            context.propose(new GroupCommand.CloseAttempt(
+                    context.createEntry(failureId, entry.action(), entry.attemptNumber(), entry.operator(), result)));
             context.getLog().runAfterCommit(sendResult);
         }
     }
@@ -199,12 +195,6 @@ public record ServerStartWaiter(
                 : report.conditions().stream()
                         .map(ServerCondition::formatText)
                         .collect(Collectors.joining(", ", "not running: ", ""));
-        return new CommandResult(
-                Outcome.FAILED,
-                RefusalReason.SERVERS_NOT_RUNNING,
-                result.message() + "; " + problem,
-                result.epoch(),
-                result.peerTakeoverId(),
-                result.backupId());
+        return result.withOutcome(Outcome.FAILED, RefusalReason.SERVERS_NOT_RUNNING, result.message() + "; " + problem);
     }
 }

@@ -1,9 +1,11 @@
 package dev.custody.group.command;
 
+import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
-import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.Hooks;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ReadinessQueries;
@@ -89,7 +91,19 @@ public final class ServerStartup {
     }
 
     /** Restarts the timeouts of the wait for {@code start_after} or, with {@code force}, ends that wait. */
-    void startServers(AttemptRun run, boolean force) {
+    record StartAction(ServerStartup startup, boolean force) implements GroupAction {
+        @Override
+        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+            return rules.checkOwnership(expectedEpoch);
+        }
+
+        @Override
+        public void execute(AttemptRun run) {
+            startup.startServers(run, force);
+        }
+    }
+
+    private void startServers(AttemptRun run, boolean force) {
         boolean isWaiting = context.getProposed().awaitsDependencies();
         String dependencies = String.join(", ", context.getProposed().listDependencies());
         String message = !isWaiting
@@ -111,10 +125,7 @@ public final class ServerStartup {
                         null);
             }
         }
-        run.finish(
-                CommandResults.createDone(
-                        message, context.getProposed().getCustody().current().epoch()),
-                GroupCommand.CloseAttempt::new);
+        run.finishAsDone(message, GroupCommand.CloseAttempt::new);
     }
 
     /** Describes the committed state to a dependant. Externally managed servers count as ready. */

@@ -96,13 +96,7 @@ public final class SpecChanges {
                 ? requireNonNull(known).result()
                 : decideClone(request.layout().spec(), request.force());
         if (!isDecided && !request.dryRun()) {
-            var entry = new RequestTable.Entry(
-                    entryId,
-                    action,
-                    request.attemptNumber(),
-                    request.operator(),
-                    context.getLoop().getWallClockMillis(),
-                    result);
+            var entry = context.createEntry(entryId, action, request.attemptNumber(), request.operator(), result);
             var origin = new CloneOrigin(
                     request.originGroup(),
                     request.backupId(),
@@ -188,7 +182,7 @@ public final class SpecChanges {
             if (!request.dryRun() && request.readLogIndex() != null) {
                 context.propose(new GroupCommand.ConfirmSpec());
             }
-            respond.accept(new GroupReply.Command(CommandResults.createDone("unchanged", getEpoch())));
+            respond.accept(new GroupReply.Command(CommandResults.createDone("unchanged", context.getProposedEpoch())));
             return true;
         }
         Refusal refusal = checkUnchangedSinceRead(request.spec(), readLogIndex);
@@ -217,7 +211,7 @@ public final class SpecChanges {
             return refusal;
         }
         return request.spec().rpoPolicy() != GroupSpec.RpoPolicy.STRICT
-                ? rules.checkOwnership(getEpoch())
+                ? rules.checkOwnership(context.getProposedEpoch())
                 : context.getRules()
                         .refuse(
                                 RefusalReason.INVALID_SPEC_CHANGE,
@@ -243,12 +237,12 @@ public final class SpecChanges {
         if (isNew) {
             result = createGroup(request, retentions);
         } else if (request.dryRun()) {
-            result = CommandResults.createDone("changed", getEpoch());
+            result = CommandResults.createDone("changed", context.getProposedEpoch());
         } else if (awaitsStop || !removal.listServersToStop(request.spec()).isEmpty()) {
             removal.stopServers(request.spec());
             result = CommandResults.createRunning(
                     "the servers that lose a disk are stopping, and nothing is removed yet. Next: repeat the command, or they start again",
-                    getEpoch());
+                    context.getProposedEpoch());
         } else {
             result = changeSpec(request, retentions);
         }
@@ -293,7 +287,7 @@ public final class SpecChanges {
                         AuditedChange.describeApply(request, layout.spec(), timeMillis, notes),
                         createOrigins(layout.withSpec(request.spec()), retentions)),
                 backupId == null ? null : removal.createErasure(removedNumbers));
-        return new CommandResult(Outcome.DONE, null, "changed", getEpoch(), null, backupId);
+        return new CommandResult(Outcome.DONE, null, "changed", context.getProposedEpoch(), null, backupId);
     }
 
     private @Nullable List<CloneOrigin> createOrigins(Layout layout, List<DiskOrigins.Retention> retentions) {
@@ -313,11 +307,7 @@ public final class SpecChanges {
     }
 
     private CommandResult refuse(Refusal refusal) {
-        return CommandResults.createRefused(refusal, getEpoch(), null);
-    }
-
-    private long getEpoch() {
-        return context.getProposed().getCustody().current().epoch();
+        return CommandResults.createRefused(refusal, context.getProposedEpoch(), null);
     }
 
     private GroupSpec getActiveSpec() {

@@ -1,9 +1,9 @@
 package dev.custody.group.command;
 
 import dev.custody.custody.Refusal;
-import dev.custody.custody.RegionCustody;
 import dev.custody.group.primary.AttemptRun;
-import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.AttachmentQueries;
@@ -46,19 +46,34 @@ public final class UnmanagedClientCheck {
                         > context.getCommitted().getCustody().activeSinceEpoch();
     }
 
-    /** {@code callback} receives the refusal or null, unless this primary has stopped. Null holds only during the call. */
-    void checkClients(Consumer<@Nullable Refusal> callback) {
-        queryGateways(attachments -> callback.accept(findRefusal(attachments)));
+    /** Attaches wait until the returned callback is called. */
+    <T extends @Nullable Object> Consumer<T> deferAttachesUntil(Consumer<T> callback) {
+        runningCheckCount++;
+        return value -> {
+            runningCheckCount--;
+            callback.accept(value);
+        };
+    }
+
+    /** Unless {@code force} is set, refuses {@code run} if there is such a client. There is none only during {@code change}. */
+    void runWithoutClients(AttemptRun run, boolean force, Runnable change) {
+        if (force) {
+            change.run();
+            return;
+        }
+        queryGateways(attachments -> {
+            if (run.isAllowed(() -> findRefusal(attachments))) {
+                change.run();
+            }
+        });
     }
 
     private void queryGateways(Consumer<RegionAttachments> callback) {
-        runningCheckCount++;
-        queries.startQuery(context.getGroupName(), attachments -> {
-            runningCheckCount--;
+        queries.startQuery(context.getGroupName(), deferAttachesUntil(attachments -> {
             if (!context.isStopped()) {
                 callback.accept(attachments);
             }
-        });
+        }));
     }
 
     /**
@@ -79,19 +94,20 @@ public final class UnmanagedClientCheck {
         });
     }
 
-    /** Carries out {@code attachment clear}. */
-    void clearAttachments(AttemptRun run) {
-        findClosedConnections(closedIds -> {
-            RegionCustody custody = context.getProposed().getCustody();
-            if (!run.answerIfClosed()
-                    && !run.refuseIfPresent(
-                            context.getRules().checkEpoch(custody, run.attempt().expectedEpoch()), null)) {
-                run.finish(
-                        CommandResults.createDone(
-                                describeClear(closedIds), custody.current().epoch()),
-                        entry -> createClear(context, entry, closedIds));
-            }
-        });
+    final class ClearAction implements GroupAction {
+        @Override
+        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+            return context.getRules().checkEpoch(context.getProposed().getCustody(), expectedEpoch);
+        }
+
+        @Override
+        public void execute(AttemptRun run) {
+            findClosedConnections(closedIds -> {
+                if (run.isAllowed()) {
+                    run.finishAsDone(describeClear(closedIds), entry -> createClear(context, entry, closedIds));
+                }
+            });
+        }
     }
 
     private String describeClear(Set<Long> closedIds) {

@@ -5,6 +5,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest.Attempt;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
+import dev.custody.group.state.ServerStops;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
@@ -12,6 +13,7 @@ import dev.custody.model.Outcome;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +21,42 @@ import org.jspecify.annotations.Nullable;
  * the request table, and the answer is always read from there. A copy of it, however late, gets the same answer.
  *
  * @param answerFromTable responds with the request table's entry, once that is committed and no longer running
+ * @param preconditions those of the action
+ * @param extendRefusal adds the effects that the attempt has already had
  */
 public record AttemptRun(
         PrimaryContext context,
         Attempt attempt,
         JobAction action,
         Consumer<GroupReply> respond,
-        Runnable answerFromTable) {
+        Runnable answerFromTable,
+        Refusal.Check preconditions,
+        UnaryOperator<Refusal> extendRefusal) {
+    public AttemptRun(
+            PrimaryContext context,
+            Attempt attempt,
+            JobAction action,
+            Consumer<GroupReply> respond,
+            Runnable answerFromTable) {
+        this(context, attempt, action, respond, answerFromTable, () -> null, UnaryOperator.identity());
+    }
+
+    public void runAction(GroupAction groupAction) {
+        Refusal.Check check = () -> groupAction.checkPreconditions(new ChangeRules(context), attempt.expectedEpoch());
+        var run = new AttemptRun(context, attempt, action, respond, answerFromTable, check, extendRefusal);
+        if (run.isAllowed()) {
+            groupAction.execute(run);
+        }
+    }
+
+    /** Ends the attempt unless it is open, and its preconditions and then {@code checks} hold. Call it after every wait. */
+    public boolean isAllowed(Refusal.Check... checks) {
+        return !answerIfClosed() && !refuseIfPresent(Refusal.findFirst(preconditions, () -> Refusal.findFirst(checks)));
+    }
+
     /**
-     * Answers if the attempt must not be evaluated, and returns whether it did. Call it again after every wait: an
-     * abort or a copy of the attempt may have been logged meanwhile.
+     * Answers if the attempt must not be evaluated, and returns whether it did. An abort or a copy of the
+     * attempt may have been logged during any wait.
      */
     public boolean answerIfClosed() {
         RequestTable.Entry entry = context.getProposed().getRequests().findEntry(attempt.requestId());
@@ -41,12 +69,8 @@ public record AttemptRun(
         } else if (context.getProposed().getRequests().hasExpired(attempt.requestId(), attempt.requestRecordCount())) {
             publishResult(CommandResults.createExpired(attempt.requestId(), getEpoch()));
         } else if (!context.continuesTerm(attempt.term())) {
-            finish(
-                    CommandResults.createInterrupted(
-                            attempt.requestId(),
-                            getEpoch(),
-                            context.getProposed().getServerStops()),
-                    GroupCommand.CloseAttempt::new);
+            ServerStops stops = context.getProposed().getServerStops();
+            closeAttempt(CommandResults.createInterrupted(attempt.requestId(), getEpoch(), stops));
         } else {
             return false;
         }
@@ -61,7 +85,12 @@ public record AttemptRun(
 
     /** Returns this attempt, with an answer that is sent only once {@code wait} runs its argument. */
     public AttemptRun withAnswerAfter(Consumer<Runnable> wait) {
-        return new AttemptRun(context, attempt, action, respond, () -> wait.accept(answerFromTable));
+        return new AttemptRun(
+                context, attempt, action, respond, () -> wait.accept(answerFromTable), preconditions, extendRefusal);
+    }
+
+    AttemptRun withRefusalExtension(UnaryOperator<Refusal> extension) {
+        return new AttemptRun(context, attempt, action, respond, answerFromTable, preconditions, extension);
     }
 
     /** Returns this attempt, whose dry run reports the present epoch, which the client then confirms. */
@@ -75,11 +104,23 @@ public record AttemptRun(
     }
 
     /** Ends the attempt if {@code refusal} is not null, and returns whether it did. */
+    public boolean refuseIfPresent(@Nullable Refusal refusal) {
+        return refuseIfPresent(refusal, null);
+    }
+
     public boolean refuseIfPresent(@Nullable Refusal refusal, @Nullable UUID peerTakeoverId) {
         if (refusal != null) {
-            finish(CommandResults.createRefused(refusal, getEpoch(), peerTakeoverId), GroupCommand.CloseAttempt::new);
+            closeAttempt(CommandResults.createRefused(extendRefusal.apply(refusal), getEpoch(), peerTakeoverId));
         }
         return refusal != null;
+    }
+
+    public void closeAttempt(CommandResult result) {
+        finish(result, GroupCommand.CloseAttempt::new);
+    }
+
+    public void finishAsDone(String message, Function<RequestTable.Entry, GroupCommand> createCommand) {
+        finish(CommandResults.createDone(message, getEpoch()), createCommand);
     }
 
     /** Logs the command, which carries the result, and answers. A dry run only answers. */
@@ -98,11 +139,8 @@ public record AttemptRun(
                             : result);
             return;
         }
-        long timeMillis = context.getLoop().getWallClockMillis();
-        context.propose(
-                createCommand.apply(new RequestTable.Entry(
-                        attempt.requestId(), action, attempt.number(), attempt.operator(), timeMillis, result)),
-                blocks);
+        var entry = context.createEntry(attempt.requestId(), action, attempt.number(), attempt.operator(), result);
+        context.propose(createCommand.apply(entry), blocks);
         answerFromTable.run();
     }
 
@@ -110,7 +148,12 @@ public record AttemptRun(
         context.publish(() -> respond.accept(new GroupReply.Command(result)));
     }
 
-    private long getEpoch() {
-        return context.getProposed().getCustody().current().epoch();
+    /** Returns null in a dry run, which creates no backup. */
+    public @Nullable String generateBackupId() {
+        return attempt.dryRun() ? null : context.generateBackupId();
+    }
+
+    public long getEpoch() {
+        return context.getProposedEpoch();
     }
 }

@@ -8,17 +8,13 @@ import dev.custody.custody.RegionCustody;
 import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
-import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.Backup;
-import dev.custody.model.CommandResult;
 import dev.custody.model.HoldRecord;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
-import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.time.Instant;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The preconditions of changes to a group or its backups, in the proposed state. A check returns null if they hold. */
@@ -102,25 +98,24 @@ public record ChangeRules(PrimaryContext context) {
                 : null;
     }
 
+    public @Nullable Refusal checkActive(long expectedEpoch) {
+        return context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
+    }
+
     /** Checks that the region is active at {@code expectedEpoch}, and holds the group's disks itself. */
     public @Nullable Refusal checkOwnership(long expectedEpoch) {
-        Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
-        refusal = refusal != null ? refusal : checkIndependence();
-        return refusal != null ? refusal : new StateLimits(context).checkNewSnapshot();
+        return Refusal.findFirst(
+                () -> checkActive(expectedEpoch), this::checkIndependence, new StateLimits(context)::checkNewSnapshot);
     }
 
     public @Nullable Refusal checkRecoveryPoint(long expectedEpoch, Backup.Cause cause) {
         if (context.getProposed().isDeleted()) {
             return refuse(RefusalReason.NOT_ACTIVE, "{group} has been deleted. Next: custody backup list {group}");
         }
-        Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
-        refusal = refusal != null ? refusal : checkIndependence();
-        return refusal != null ? refusal : new StateLimits(context).checkNewRecoveryPoint(cause);
-    }
-
-    public @Nullable Refusal checkDeletion(long expectedEpoch) {
-        Refusal refusal = context.getRules().checkRelease(context.getProposed().getCustody(), expectedEpoch);
-        return refusal != null ? refusal : checkNotFlagged();
+        return Refusal.findFirst(
+                () -> checkActive(expectedEpoch),
+                this::checkIndependence,
+                () -> new StateLimits(context).checkNewRecoveryPoint(cause));
     }
 
     /** {@code report} is the peer's fresh answer, or null. */
@@ -138,17 +133,6 @@ public record ChangeRules(PrimaryContext context) {
                 : refuse(
                         RefusalReason.PEER_ACTIVE,
                         "{peer} is not the standby of {local}. Next: custody group show {group}");
-    }
-
-    public @Nullable Refusal checkUnflaggedOwnership(long expectedEpoch) {
-        Refusal refusal = checkOwnership(expectedEpoch);
-        return refusal != null ? refusal : checkNotFlagged();
-    }
-
-    /** A new epoch would make this side the survivor of a split that began after the peer was seen at {@code peerEpoch}. */
-    public @Nullable Refusal checkNoPeerTakeoverSince(long peerEpoch) {
-        RegionCustody custody = context.getProposed().getCustody();
-        return custody.isSplit() && custody.getPeerEpoch() > peerEpoch ? checkNotFlagged() : null;
     }
 
     /** Returns whether this region has taken the group over, and has not seen the peer follow or pass that epoch. */
@@ -170,25 +154,6 @@ public record ChangeRules(PrimaryContext context) {
                     "{peer} did not answer, and may have taken {group} over. Next: restore the link and repeat this command or, to restore {local} in any case, custody backup restore with --region {local} and a new request ID");
         }
         return report.record().custody().isStandby() ? null : checkNotFlagged();
-    }
-
-    /** Says why the peer's copy for a restore has not arrived. {@code reply} is null if the peer did not answer. */
-    public Refusal refuseMissingCopy(String backupId, BackupReply.@Nullable CopyResult reply) {
-        CommandResult copy = reply == null ? null : reply.result();
-        if (copy == null) {
-            return refuse(
-                    reply == null ? RefusalReason.PEER_UNREACHABLE : RefusalReason.COPY_IN_PROGRESS,
-                    "nothing was restored, because {peer} stopped answering before backup " + backupId
-                            + " had arrived. A copy that has begun continues. Next: repeat this command");
-        }
-        return copy.outcome() == Outcome.DONE
-                ? refuse(
-                        RefusalReason.UNKNOWN_BACKUP,
-                        "the copy of backup " + backupId
-                                + " in {local} has been deleted. Next: repeat this command with a new request ID")
-                : new Refusal(
-                        Objects.requireNonNullElse(copy.reason(), RefusalReason.UNKNOWN_BACKUP),
-                        "nothing was restored, because the backup was not copied: " + copy.message());
     }
 
     public @Nullable Refusal checkDrill() {
@@ -225,14 +190,12 @@ public record ChangeRules(PrimaryContext context) {
         if (label.fork() == null) {
             return refuse(RefusalReason.UNKNOWN_BACKUP, label.describeMissingFork("{local}"));
         }
-        return switch (action) {
-            case RESTORE_IN_PLACE, RESTORE_AS_GROUP, COPY_BACKUP -> null;
-            default ->
-                refuse(
+        return action.hasTrait(JobAction.Trait.ACCEPTS_FORK)
+                ? null
+                : refuse(
                         RefusalReason.UNKNOWN_BACKUP,
                         "a fork is held and deleted with its backup. Next: repeat this command for backup "
                                 + label.id());
-        };
     }
 
     public @Nullable Refusal checkBackupHasDisks(StoredBackup backup) {
@@ -242,14 +205,6 @@ public record ChangeRules(PrimaryContext context) {
                         "backup " + backup.label().id()
                                 + " holds no disks, because {group} had been deleted. Next: custody backup list {group}")
                 : null;
-    }
-
-    public @Nullable Refusal checkBranchBackup() {
-        return !context.getProposed().getBranch().listContents().isEmpty()
-                ? new StateLimits(context).checkStandDown()
-                : refuse(
-                        RefusalReason.NO_COMPLETE_SNAPSHOT,
-                        "{local} holds no snapshot that {peer} mirrored during a split of {group}. Next: custody backup list {group}");
     }
 
     public @Nullable Refusal checkBackupCopy(boolean isPeerReachable) {
@@ -306,15 +261,6 @@ public record ChangeRules(PrimaryContext context) {
                 .orElse(null);
     }
 
-    /** Checks that a deletion can keep the disks as a backup. */
-    public @Nullable Refusal checkFinalBackup() {
-        Refusal refusal = checkIndependence();
-        refusal = refusal != null ? refusal : new StateLimits(context).checkNewBackup();
-        return refusal == null
-                ? null
-                : new Refusal(refusal.reason(), refusal.message() + ", or delete it with --purge");
-    }
-
     public @Nullable Refusal checkNotFlagged() {
         return context.getProposed().getCustody().splitBrainRisk()
                 ? refuse(
@@ -323,7 +269,7 @@ public record ChangeRules(PrimaryContext context) {
                 : null;
     }
 
-    private Refusal refuse(RefusalReason reason, String template) {
+    public Refusal refuse(RefusalReason reason, String template) {
         return context.getRules().refuse(reason, template);
     }
 }

@@ -6,12 +6,16 @@ import static java.util.Objects.requireNonNullElse;
 import dev.custody.custody.CustodyRules;
 import dev.custody.custody.PeerRecord;
 import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.CommandCodec;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.ClientEntries;
+import dev.custody.model.CommandResult;
+import dev.custody.model.JobAction;
 import dev.custody.model.LogPosition;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
@@ -149,6 +153,24 @@ public final class PrimaryContext {
 
     public GroupState getProposed() {
         return proposed;
+    }
+
+    public long getProposedEpoch() {
+        return proposed.getCustody().current().epoch();
+    }
+
+    /** Creates an entry of the request table with the present time. */
+    public RequestTable.Entry createEntry(
+            String requestId, @Nullable JobAction action, int attemptNumber, String operator, CommandResult result) {
+        return new RequestTable.Entry(
+                requestId, action, attemptNumber, operator, getLoop().getWallClockMillis(), result);
+    }
+
+    /** Creates an attempt that no job of this region has dispatched. */
+    public GroupRequest.Attempt createAttempt(String requestId, int number, String operator) {
+        long recordCount = proposed.getRequests().getRecordCount();
+        return new GroupRequest.Attempt(
+                requestId, number, getLog().getTerm(), getProposedEpoch(), recordCount, operator, false);
     }
 
     public Layers getLayers() {

@@ -32,6 +32,9 @@ public final class ServerControl {
 
     private record Order(Goal goal, long epoch, List<ServerSpec> servers, String homeNode) {}
 
+    /** {@code run} names the stop's effects in any later refusal. */
+    public record Stop(AttemptRun run, StopResult result, long durationMillis) {}
+
     /** {@code run} is null for a stop that cannot be aborted. */
     private record StopRequest(@Nullable AttemptRun run, Consumer<StopResult> callback) {}
 
@@ -81,8 +84,25 @@ public final class ServerControl {
         stopServers(null, callback);
     }
 
-    /** If {@code run} is closed meanwhile, it is answered in place of the callback, and the servers run again. */
-    public void stopServers(@Nullable AttemptRun run, Consumer<StopResult> callback) {
+    /** A dry run stops nothing. If {@code run} is closed or refused meanwhile, it is answered in place of the callback, and the servers run again. */
+    public void runAfterStop(AttemptRun run, Consumer<Stop> callback) {
+        if (run.attempt().dryRun()) {
+            callback.accept(new Stop(run, StopResult.CLEAN, 0));
+            return;
+        }
+        AttemptRun stoppedRun = run.withRefusalExtension(refusal -> addStopEffects(run, refusal));
+        context.publish(() -> {
+            long startMillis = context.getLoop().getMonotonicMillis();
+            stopServers(run, result -> {
+                if (stoppedRun.isAllowed()) {
+                    callback.accept(
+                            new Stop(stoppedRun, result, context.getLoop().getMonotonicMillis() - startMillis));
+                }
+            });
+        });
+    }
+
+    private void stopServers(@Nullable AttemptRun run, Consumer<StopResult> callback) {
         List<ServerSpec> servers = listManagedServers();
         if (servers.isEmpty()
                 && context.getCommitted().getOwners().isEmpty()
@@ -227,10 +247,7 @@ public final class ServerControl {
     }
 
     /** Adds what a refusal after a stop cannot undo: a kill, and the stop itself on a side that the peer has superseded. */
-    public @Nullable Refusal addStopEffects(AttemptRun run, @Nullable Refusal refusal) {
-        if (refusal == null || run.attempt().dryRun()) {
-            return refusal;
-        }
+    private Refusal addStopEffects(AttemptRun run, Refusal refusal) {
         RegionCustody custody = context.getProposed().getCustody();
         String prefix = hasManagedServers()
                         && custody.getPeerEpoch() > custody.current().epoch()

@@ -141,8 +141,10 @@ public record StateLimits(PrimaryContext context) {
 
     /** Checks the limits of a change that are independent of backups and specs. */
     public @Nullable Refusal checkChange(JobAction action) {
-        GroupState state = context.getProposed();
-        int unconfirmedCount = state.getUnconfirmedChanges().size();
+        if (action.hasTrait(JobAction.Trait.IGNORES_AUDIT_LIMIT)) {
+            return null;
+        }
+        int unconfirmedCount = context.getProposed().getUnconfirmedChanges().size();
         Refusal refusal = checkCount(
                 unconfirmedCount,
                 unconfirmedCount >= GUARANTEED_COUNT && checkShardBytes(0) != null
@@ -150,18 +152,13 @@ public record StateLimits(PrimaryContext context) {
                         : MAX_UNCONFIRMED_CHANGE_COUNT,
                 "changes that the audit trail has not stored",
                 "check `custody status`, and repeat this command");
-        return switch (action) {
-            case DELETE_BACKUP, DELETE_GROUP, STOP_DRILL, CLEAR_ATTACHMENTS, START_SERVERS -> null;
-            case RESTORE_AS_GROUP, START_DRILL ->
-                refusal != null
-                        ? refusal
-                        : checkCount(
-                                countClones(false),
-                                MAX_CLONE_COUNT,
-                                "restores or drills that read from it",
-                                "repeat this command once one has ended");
-            default -> refusal;
-        };
+        return refusal != null || !action.hasTrait(JobAction.Trait.CREATES_CLONE)
+                ? refusal
+                : checkCount(
+                        countClones(false),
+                        MAX_CLONE_COUNT,
+                        "restores or drills that read from it",
+                        "repeat this command once one has ended");
     }
 
     public @Nullable Refusal checkRetainedDisk() {

@@ -131,20 +131,10 @@ public final class RequestTable {
                                 && entry.result().message().startsWith(formatBackupDeletion(label.id())));
     }
 
-    public @Nullable String findRunningRequestId(JobAction action) {
-        return entries.values().stream()
-                .filter(entry -> entry.action() == action && entry.result().outcome() == Outcome.RUNNING)
-                .map(Entry::requestId)
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** Lists the releases and deletions that wait for the peer to confirm their final snapshot. */
+    /** Lists the releases, deletions and failovers that wait for the peer. */
     public List<Entry> listRunningReleases() {
         return entries.values().stream()
-                .filter(entry -> entry.result().outcome() == Outcome.RUNNING
-                        && entry.releasesCustody()
-                        && entry.action() != JobAction.FAILOVER)
+                .filter(entry -> entry.result().outcome() == Outcome.RUNNING && entry.releasesCustody())
                 .toList();
     }
 

@@ -4,74 +4,77 @@ import dev.custody.custody.CustodyRules;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.PlanRules;
 import dev.custody.custody.RecoverySource;
+import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
-import dev.custody.group.rpc.GroupReply;
-import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.CommandResult;
-import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.model.PlannedCustody;
 import dev.custody.model.RecoveryTimeline;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out takeovers, and says what each recovered from. {@link CustodyRules} decides whether they are allowed. */
-record TakeoverCommand(PrimaryContext context, GroupMirror mirror, CustodyCommands commands) {
-    void takeOver(GroupRequest.TakeOver request, Consumer<GroupReply> respond) {
-        AttemptRun run = commands.createRun(request.attempt(), JobAction.TAKEOVER, respond);
-        if (run.answerIfClosed() || run.refuseIfPresent(new ChangeRules(context).checkNotDrill(), null)) {
-            return;
-        }
-        if (request.planned() != null) {
-            takeOverAsPlanned(run, new PlanRules(context.getRules(), request.planned()));
-        } else if (dependsOnPeer(request.force()) && mirror.mayLinkBeUp()) {
+/** Takes a group over, and says what it recovered from. {@link CustodyRules} decides whether that is allowed. */
+record TakeoverAction(
+        PrimaryContext context,
+        GroupMirror mirror,
+        StandDowns standDowns,
+        boolean force,
+        @Nullable PlannedCustody planned)
+        implements GroupAction {
+    @Override
+    public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+        return rules.checkNotDrill();
+    }
+
+    @Override
+    public void execute(AttemptRun run) {
+        if (planned != null) {
+            var plan = new PlanRules(context.getRules(), planned);
+            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+                if (run.isAllowed(
+                        () -> plan.checkLocal(getCustody().current()),
+                        () -> plan.checkPeer(report == null ? null : report.record()))) {
+                    decideTakeover(run, null, false);
+                }
+            });
+        } else if (dependsOnPeer() && mirror.mayLinkBeUp()) {
             mirror.probePeer(report -> {
-                if (!run.answerIfClosed()) {
-                    decideTakeover(run, report == null ? null : report.record(), request.force());
+                if (run.isAllowed()) {
+                    decideTakeover(run, report == null ? null : report.record(), force);
                 }
             });
         } else {
-            decideTakeover(run, null, request.force());
+            decideTakeover(run, null, force);
         }
     }
 
     /** Even {@code force} does not end a reseed whose sender answers. */
-    private boolean dependsOnPeer(boolean force) {
-        return commands.isSealAwaitingPeer()
+    private boolean dependsOnPeer() {
+        return standDowns.isSealAwaitingPeer()
                 || (getCustody().current().isStandby()
                         && (!force || context.getProposed().findRecoveryBackup() != null));
-    }
-
-    private void takeOverAsPlanned(AttemptRun run, PlanRules plan) {
-        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
-            if (!run.answerIfClosed()
-                    && !run.refuseIfPresent(plan.checkLocal(getCustody().current()), null)
-                    && !run.refuseIfPresent(plan.checkPeer(report == null ? null : report.record()), null)) {
-                decideTakeover(run, null, false);
-            }
-        });
     }
 
     private void decideTakeover(AttemptRun run, @Nullable PeerRecord reachablePeer, boolean force) {
         CustodyRules rules = context.getRules();
         long expectedEpoch = run.attempt().expectedEpoch();
-        boolean sealsReseed = force && reachablePeer == null && commands.isSealAwaitingPeer();
+        boolean sealsReseed = force && reachablePeer == null && standDowns.isSealAwaitingPeer();
         if (run.refuseIfPresent(
                 sealsReseed
                         ? rules.checkEpoch(getCustody(), expectedEpoch)
-                        : rules.checkTakeover(getCustody(), expectedEpoch, getSource(), reachablePeer, force),
-                null)) {
+                        : rules.checkTakeover(getCustody(), expectedEpoch, getSource(), reachablePeer, force))) {
             return;
         }
         if (sealsReseed && !run.attempt().dryRun()) {
-            commands.sealStandDown();
+            standDowns.sealStandDown();
         }
         long epoch = getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
         StoredBackup backup = context.getProposed().findRecoveryBackup();

@@ -1,0 +1,121 @@
+package dev.custody.group.command;
+
+import dev.custody.custody.Refusal;
+import dev.custody.custody.RegionCustody;
+import dev.custody.group.peer.GroupMirror;
+import dev.custody.group.primary.AttemptRun;
+import dev.custody.group.primary.BackupLosses;
+import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.CommandResults;
+import dev.custody.group.primary.GroupAction;
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.StateLimits;
+import dev.custody.group.primary.StopResult;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.PeerReport;
+import dev.custody.model.CommandResult;
+import dev.custody.model.Names;
+import dev.custody.model.Outcome;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces an active group's disks and spec with those of {@code backup}.
+ *
+ * @param force ignores unmanaged clients
+ * @param isPeerOptional whether the restore proceeds if the peer does not answer at its start
+ * @param initialPeerEpoch that of the peer's last record when the attempt began
+ */
+record RestoreInPlaceAction(
+        PrimaryContext context,
+        GroupMirror mirror,
+        ServerControl servers,
+        UnmanagedClientCheck clientCheck,
+        StoredBackup backup,
+        boolean force,
+        boolean isPeerOptional,
+        long initialPeerEpoch)
+        implements GroupAction {
+    @Override
+    public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
+        // A new epoch would make this side the survivor of a split that began during the attempt.
+        RegionCustody custody = context.getProposed().getCustody();
+        return Refusal.findFirst(
+                () -> custody.isSplit() && custody.getPeerEpoch() > initialPeerEpoch ? rules.checkNotFlagged() : null,
+                () -> rules.checkBackupExists(
+                        Names.removeForkSuffix(backup.label().id())),
+                () -> rules.checkBackupHasDisks(backup),
+                () -> rules.checkOwnership(expectedEpoch),
+                new StateLimits(context)::checkNewBackup);
+    }
+
+    /** The first checks of the peer and the clients avoid stopping the servers for a restore that will be refused. */
+    @Override
+    public void execute(AttemptRun run) {
+        Consumer<@Nullable PeerReport> handleReport = report -> {
+            if (run.isAllowed(() -> report == null && isPeerOptional ? null : checkPeer(report))) {
+                clientCheck.runWithoutClients(
+                        run, force, () -> servers.runAfterStop(run, stop -> checkAfterStop(stop, report != null)));
+            }
+        };
+        if (!isPeerOptional) {
+            mirror.awaitFreshReport(null, handleReport);
+        } else if (mirror.mayLinkBeUp()) {
+            mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, handleReport);
+        } else {
+            handleReport.accept(null);
+        }
+    }
+
+    /** A peer that has answered the first check must answer again, because it can take over during any of the waits. */
+    private void checkAfterStop(ServerControl.Stop stop, boolean hasPeerAnswered) {
+        AttemptRun run = stop.run();
+        Consumer<Set<Long>> checkPeerAndRestore = closedIds -> {
+            if (!run.isAllowed()) {
+                return;
+            }
+            if (!hasPeerAnswered || run.attempt().dryRun()) {
+                logRestore(run, stop.result(), closedIds);
+                return;
+            }
+            mirror.awaitFreshReport(null, clientCheck.<@Nullable PeerReport>deferAttachesUntil(report -> {
+                if (run.isAllowed(() -> checkPeer(report))) {
+                    logRestore(run, stop.result(), closedIds);
+                }
+            }));
+        };
+        clientCheck.runWithoutClients(run, force, () -> clientCheck.findClosedConnections(checkPeerAndRestore));
+    }
+
+    private @Nullable Refusal checkPeer(@Nullable PeerReport report) {
+        return new ChangeRules(context).checkRestoreAgainstPeer(report);
+    }
+
+    private void logRestore(AttemptRun run, StopResult unstoppedServers, Set<Long> closedConnectionIds) {
+        String backupId = backup.label().id();
+        RegionCustody custody = context.getProposed().getCustody();
+        long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
+        String newBackupId = run.generateBackupId();
+        if (!run.attempt().dryRun()) {
+            UnmanagedClientCheck.clearUnguardedWriters(context, closedConnectionIds);
+        }
+        String message =
+                "restored from backup %s at epoch %d".formatted(backup.label().formatSource(), epoch)
+                        + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
+                        + BackupLosses.describeLosses(backup)
+                        + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
+                        + CommandResults.describeUnstopped(unstoppedServers);
+        // A comparison pairs disks by number, and a group that was created again may number them differently.
+        Layout layout = context.getProposed().getChain().getLayout();
+        boolean isComparable = layout == null || layout.hasSameDiskNumbers(backup.layout());
+        String region = context.getRegions().localRegion();
+        run.finish(
+                new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
+                entry -> new GroupCommand.RestoreInPlace(
+                        entry, backupId, context.generateId(), region, isComparable, true, true));
+    }
+}
