@@ -16,6 +16,7 @@ record Pattern(boolean isWrite, Order order, int requestBytes, int queueDepth, i
 
     static final Pattern RANDOM_WRITE = new Pattern(true, Order.UNIFORM, 4 << 10, 32, 0);
     static final Pattern RANDOM_READ = new Pattern(false, Order.UNIFORM, 4 << 10, 32, 0);
+    static final Pattern DEPTH8_READ = new Pattern(false, Order.UNIFORM, 4 << 10, 8, 0);
     static final Pattern DEPTH1_WRITE = new Pattern(true, Order.UNIFORM, 4 << 10, 1, 0);
     static final Pattern DEPTH1_READ = new Pattern(false, Order.UNIFORM, 4 << 10, 1, 0);
     static final Pattern SEQUENTIAL_WRITE = new Pattern(true, Order.SEQUENTIAL, 1 << 20, 16, 0);

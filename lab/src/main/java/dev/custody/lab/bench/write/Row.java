@@ -17,6 +17,7 @@ enum Row {
     FORWARDED_RANDOM_READ,
     FORWARDED_SEQUENTIAL_READ,
     PARALLEL_SEQUENTIAL_WRITE,
+    COLD_RANDOM_READ,
     SUSTAINED_SEQUENTIAL_WRITE,
     SUSTAINED_RANDOM_WRITE,
     FLEET,
@@ -31,8 +32,8 @@ enum Row {
         return name().endsWith("_READ");
     }
 
-    boolean isSustained() {
-        return name().startsWith("SUSTAINED_");
+    boolean usesSustainedDisks() {
+        return this == COLD_RANDOM_READ || name().startsWith("SUSTAINED_");
     }
 
     @Override

@@ -30,7 +30,7 @@ final class RowRunner {
     private static final Duration FAULT_RUNTIME = Duration.ofSeconds(10);
 
     @FunctionalInterface
-    private interface Client {
+    interface Client {
         Throughput runClient() throws IOException;
     }
 
@@ -79,6 +79,7 @@ final class RowRunner {
             case FORWARDED_RANDOM_READ -> runPattern(row, Pattern.RANDOM_READ, forwarded);
             case FORWARDED_SEQUENTIAL_READ -> runPattern(row, Pattern.SEQUENTIAL_READ, forwarded.subList(0, 1));
             case PARALLEL_SEQUENTIAL_WRITE -> runPattern(row, Pattern.SEQUENTIAL_WRITE, direct);
+            case COLD_RANDOM_READ -> runColdReads();
             case SUSTAINED_SEQUENTIAL_WRITE -> runSustained(row, Pattern.SEQUENTIAL_WRITE);
             case SUSTAINED_RANDOM_WRITE -> runSustained(row, Pattern.RANDOM_WRITE);
             case FLEET -> runFleet();
@@ -96,6 +97,12 @@ final class RowRunner {
             load.verifyDisks(targets);
         }
         return List.of(result);
+    }
+
+    private List<RunResult> runColdReads() throws IOException {
+        var eviction = new CacheEviction(cluster, _ -> true);
+        Client reader = createClient(Pattern.DEPTH8_READ, groups.listSustainedTargets());
+        return List.of(measureClient(Row.COLD_RANDOM_READ, "", () -> eviction.runClient(reader)));
     }
 
     /** The untimed run fills the log, which would otherwise absorb the first writes. */

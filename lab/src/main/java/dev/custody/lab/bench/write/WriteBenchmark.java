@@ -88,7 +88,7 @@ final class WriteBenchmark {
         if (parameters.warmUpSeconds() > 0 && !parameters.rows().equals(Set.of(Row.FLEET))) {
             warmUp(targets);
         }
-        if (parameters.rows().stream().anyMatch(Row::isSustained)) {
+        if (parameters.rows().stream().anyMatch(Row::usesSustainedDisks)) {
             groups.createSustainedGroups(parameters.sustainedDiskBytes());
             groups.awaitSettled();
             load.fillDisks(groups.listSustainedTargets(), parameters.sustainedDiskBytes());

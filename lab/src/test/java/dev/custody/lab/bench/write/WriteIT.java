@@ -59,7 +59,7 @@ class WriteIT {
                         "bench",
                         "write",
                         "--tls",
-                        "--rows=sustained_random_write,fleet",
+                        "--rows=cold_random_read,sustained_random_write,fleet",
                         "--disks=2",
                         "--disk-size=4MiB",
                         "--sustained-disk-size=4MiB",
@@ -76,7 +76,7 @@ class WriteIT {
 
         assertThat(runs)
                 .extracting(run -> run.required("row").asText())
-                .containsExactly("sustained_random_write", "fleet");
+                .containsExactly("cold_random_read", "sustained_random_write", "fleet");
         assertThat(runs.requiredAt("/0/client/written_bytes").asLong())
                 .isEqualTo(4096 * runs.requiredAt("/0/client/request_count").asLong())
                 .isPositive();
