@@ -77,10 +77,11 @@ class WriteIT {
         assertThat(runs)
                 .extracting(run -> run.required("row").asText())
                 .containsExactly("cold_random_read", "sustained_random_write", "fleet");
-        assertThat(runs.requiredAt("/0/client/written_bytes").asLong())
-                .isEqualTo(4096 * runs.requiredAt("/0/client/request_count").asLong())
+        assertThat(runs.requiredAt("/0/client/request_count").asLong()).isPositive();
+        assertThat(runs.requiredAt("/1/client/written_bytes").asLong())
+                .isEqualTo(4096 * runs.requiredAt("/1/client/request_count").asLong())
                 .isPositive();
-        assertThat(runs.requiredAt("/1/client/request_count").asLong()).isPositive();
+        assertThat(runs.requiredAt("/2/client/request_count").asLong()).isPositive();
     }
 
     @ParameterizedTest
