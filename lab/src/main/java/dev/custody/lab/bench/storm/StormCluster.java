@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -121,18 +122,21 @@ final class StormCluster {
         });
     }
 
-    /** Waits until both regions show every group as split, and its peer as reachable. */
-    void awaitSplits(List<StormGroup> groups) throws IOException {
-        for (String region : LocalCluster.REGIONS) {
-            waitUntil(
-                    "region=%s does not see its peer's custody".formatted(region),
-                    () -> queryGroups(region, groups).stream()
+    /** Waits until both regions show every group as split, and its peer as reachable. Returns their last answers by region. */
+    Map<String, List<GroupView>> awaitSplits(List<StormGroup> groups) throws IOException {
+        Map<String, List<GroupView>> viewsByRegion = new ConcurrentHashMap<>();
+        ParallelTasks.runForEach(LocalCluster.REGIONS, LocalCluster.REGIONS.size(), region ->
+            waitUntil("region=%s does not see its peer's custody".formatted(region), () -> {
+                List<GroupView> views = queryGroups(region, groups);
+                viewsByRegion.put(region, views);
+                return views.stream()
                                     .map(GroupView::status)
                                     .filter(status ->
                                             status != null && status.splitBrainRisk() && isPeerReachable(status))
                                     .count()
-                            == groups.size());
-        }
+                            == groups.size();
+            }));
+        return viewsByRegion;
     }
 
     /** Returns null before the job exists, while the region does not answer, and from a build without this route. */

@@ -54,8 +54,7 @@ record TimedResync(
         listener.startMeasurement();
         try (var unsplitSampler =
                 new ProtectionSampler(cluster, StormGroup.listAllUnsplitGroups(parameters), healNanos)) {
-            cluster.awaitSplits(splitGroups);
-            List<TransferPlacement> placements = TransferPlacement.queryPlacements(cluster, splitGroups);
+            List<TransferPlacement> placements = TransferPlacement.listPlacements(cluster.awaitSplits(splitGroups), splitGroups);
             timer.finishPhase("detect_split");
             Polling.sleepFor(
                     Duration.ofMillis(parameters.decisionDelayMillis()).minusNanos(StormClock.readNanos() - healNanos));

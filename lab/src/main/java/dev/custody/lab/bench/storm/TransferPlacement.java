@@ -4,7 +4,7 @@ import dev.custody.api.model.GroupView;
 import dev.custody.lab.bench.storm.workload.StormGroup;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** One node's part in the resync of one group. */
@@ -16,24 +16,18 @@ record TransferPlacement(String group, String node, Role role) {
         REPLICA
     }
 
-    /** Omits the groups of a region that does not answer. */
-    static List<TransferPlacement> queryPlacements(StormCluster cluster, List<StormGroup> groups) {
+    static List<TransferPlacement> listPlacements(Map<String, List<GroupView>> viewsByRegion, List<StormGroup> groups) {
+        Map<String, String> loserByGroup = groups.stream().collect(Collectors.toMap(StormGroup::name, StormGroup::getLoserRegion));
         List<TransferPlacement> placements = new ArrayList<>();
-        for (GroupView view : queryViews(cluster, groups, StormGroup::survivorRegion)) {
-            if (view.primary() != null) {
-                placements.add(new TransferPlacement(view.name(), view.primary(), Role.SOURCE));
+        viewsByRegion.forEach((region, views) -> {
+            for (GroupView view : views) {
+                if (region.equals(loserByGroup.get(view.name()))) {
+                    view.replicas().forEach(node -> placements.add(new TransferPlacement(view.name(), node, Role.REPLICA)));
+                } else if (view.primary() != null) {
+                    placements.add(new TransferPlacement(view.name(), view.primary(), Role.SOURCE));
+                }
             }
-        }
-        for (GroupView view : queryViews(cluster, groups, StormGroup::getLoserRegion)) {
-            view.replicas().forEach(node -> placements.add(new TransferPlacement(view.name(), node, Role.REPLICA)));
-        }
+        });
         return placements;
-    }
-
-    private static List<GroupView> queryViews(
-            StormCluster cluster, List<StormGroup> groups, Function<StormGroup, String> getRegion) {
-        return groups.stream().collect(Collectors.groupingBy(getRegion)).entrySet().stream()
-                .flatMap(entry -> cluster.queryGroups(entry.getKey(), entry.getValue()).stream())
-                .toList();
     }
 }
