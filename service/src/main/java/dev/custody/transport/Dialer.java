@@ -119,8 +119,11 @@ final class Dialer {
      * starts beside one whose TCP connection is established, which shows that the path is slow rather than cut.
      */
     boolean isDialDue(int nodeCount) {
-        boolean isHandshaking = security.isEncrypted() && attempts.stream().anyMatch(Channel::isActive);
-        return !isConnected() && ticksSinceDial >= Ticks.computeDialInterval(nodeCount) && !isHandshaking;
+        return !isConnected() && ticksSinceDial >= Ticks.computeDialInterval(nodeCount) && !isHandshaking();
+    }
+
+    boolean isHandshaking() {
+        return security.isEncrypted() && attempts.stream().anyMatch(Channel::isActive);
     }
 
     void dialTarget(Target target) {

@@ -212,7 +212,7 @@ final class RemoteNode {
     private void handleAcceptedEstablished(NodeId sender) {
         recordEstablished();
         // The node is up, so there is no reason to wait for the next dial or for a timeout on its previous run.
-        if (!sender.equals(controlDialer.findRemoteNode())) {
+        if (!sender.equals(controlDialer.findRemoteNode()) && !controlDialer.isHandshaking()) {
             if (controlDialer.isConnected()) {
                 controlDialer.closeChannels();
             }

@@ -3,6 +3,7 @@ package dev.custody.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.custody.model.NodeId;
 import dev.custody.model.Shards;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -49,6 +50,26 @@ final class DialerTest {
             }
             await().until(() -> security.dialedChannels.size() >= DIALER_COUNT);
             Thread.sleep(PHASE_DURATION);
+
+            assertThat(security.dialedChannels).filteredOn(Channel::isOpen).hasSizeLessThanOrEqualTo(DIALER_COUNT);
+        }
+    }
+
+    @Test
+    void startsNoSecondTlsHandshakeWhenThePeerConnectsFirst() throws Exception {
+        var security = new FakeChannelSecurity();
+        try (var listener = new ServerSocket(0, 4 * DIALER_COUNT, InetAddress.getLoopbackAddress());
+                var node = new TestNode(new NodeId("a", 1), Transport.Scope.LINK, 0, security)) {
+            node.transport.setRegionIds("north", "south");
+            node.addRoute(RawPeer.ID.name(), (InetSocketAddress) listener.getLocalSocketAddress());
+            await().until(() -> security.dialedChannels.size() >= DIALER_COUNT);
+
+            try (var peer = RawPeer.connectTo(node.address)) {
+                assertThat(peer.exchangeHandshake(RawPeer.encodeHandshake("south", "a"))).isTrue();
+                peer.sendBytes(RawPeer.encodeFrame(RawPeer.encodePayload(1)));
+                await().until(() -> !node.deliveries.isEmpty());
+                Thread.sleep(PHASE_DURATION.dividedBy(4));
+            }
 
             assertThat(security.dialedChannels).filteredOn(Channel::isOpen).hasSizeLessThanOrEqualTo(DIALER_COUNT);
         }
