@@ -16,13 +16,22 @@ final class PointFixture {
     /** {@code content} is that of the group's last disk. */
     record Point(String id, long timeMillis, byte[] content) {}
 
-    final PairFixture pair = new PairFixture(1, DISK_BYTES);
-    final Site north = pair.north;
-    final Site south = pair.south;
-    final List<Site> sites = List.of(north, south);
-    final ModelDisk disk = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
+    final PairFixture pair;
+    final Site north;
+    final Site south;
+    final List<Site> sites;
+    final ModelDisk disk;
 
     PointFixture(Duration retention) {
+        this(retention, DISK_BYTES);
+    }
+
+    PointFixture(Duration retention, int diskBytes) {
+        pair = new PairFixture(1, diskBytes);
+        north = pair.north;
+        south = pair.south;
+        sites = List.of(north, south);
+        disk = new ModelDisk(north, GROUP_NAME, null, new byte[diskBytes]);
         applySchedules(new PointSchedule(INTERVAL.toMillis(), retention.toMillis()));
         pair.scheduler.runFor(INTERVAL);
     }

@@ -11,11 +11,13 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryPointStatus.Condition;
+import dev.custody.model.RefusalReason;
 import dev.custody.simulator.PointFixture.Point;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PointThinningTest {
     private final PointFixture fixture = new PointFixture(Duration.ofHours(2));
@@ -91,6 +93,30 @@ class PointThinningTest {
         completeJob(north, JobAction.RESYNC, JobTarget.NONE);
 
         pair.awaitMirrored(fixture.south, GROUP_NAME);
+    }
+
+    /** The point after the overwrite still needs the blocks of the one that is removed. */
+    @Test
+    @ExpectedToFail(
+            value = "a resync counts an upper bound on what thinning frees",
+            withExceptions = AssertionError.class)
+    void refusesOrCompletesAResyncForWhichThinningFreesNothing() {
+        int diskBytes = 8 << 20;
+        var large = new PointFixture(Duration.ofHours(2), diskBytes);
+        Point fork = large.writePoint(large.north, large.disk, diskBytes);
+        large.skipTime(Duration.ofMinutes(2));
+        large.pair.cutLink();
+        large.south.forceTakeover(GROUP_NAME);
+        new ModelDisk(large.south, GROUP_NAME, null, fork.content()).writeDenseRange(0, diskBytes * 3 / 4);
+        large.pair.link.healPartitions();
+        limitCapacity(large.north, reserveBytes + diskBytes / 8);
+
+        var result = large.north.runJob(GROUP_NAME, JobAction.RESYNC, false, JobTarget.NONE);
+        large.pair.scheduler.runFor(Duration.ofMinutes(1));
+
+        if (result.reason() != RefusalReason.INSUFFICIENT_SPACE) {
+            assertThat(large.south.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.PROTECTED);
+        }
     }
 
     @Test

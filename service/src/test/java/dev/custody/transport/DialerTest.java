@@ -65,7 +65,8 @@ final class DialerTest {
             await().until(() -> security.dialedChannels.size() >= DIALER_COUNT);
 
             try (var peer = RawPeer.connectTo(node.address)) {
-                assertThat(peer.exchangeHandshake(RawPeer.encodeHandshake("south", "a"))).isTrue();
+                assertThat(peer.exchangeHandshake(RawPeer.encodeHandshake("south", "a")))
+                        .isTrue();
                 peer.sendBytes(RawPeer.encodeFrame(RawPeer.encodePayload(1)));
                 await().until(() -> !node.deliveries.isEmpty());
                 Thread.sleep(PHASE_DURATION.dividedBy(4));

@@ -125,17 +125,19 @@ final class StormCluster {
     /** Waits until both regions show every group as split, and its peer as reachable. Returns their last answers by region. */
     Map<String, List<GroupView>> awaitSplits(List<StormGroup> groups) throws IOException {
         Map<String, List<GroupView>> viewsByRegion = new ConcurrentHashMap<>();
-        ParallelTasks.runForEach(LocalCluster.REGIONS, LocalCluster.REGIONS.size(), region ->
-            waitUntil("region=%s does not see its peer's custody".formatted(region), () -> {
-                List<GroupView> views = queryGroups(region, groups);
-                viewsByRegion.put(region, views);
-                return views.stream()
+        ParallelTasks.runForEach(
+                LocalCluster.REGIONS,
+                LocalCluster.REGIONS.size(),
+                region -> waitUntil("region=%s does not see its peer's custody".formatted(region), () -> {
+                    List<GroupView> views = queryGroups(region, groups);
+                    viewsByRegion.put(region, views);
+                    return views.stream()
                                     .map(GroupView::status)
                                     .filter(status ->
                                             status != null && status.splitBrainRisk() && isPeerReachable(status))
                                     .count()
                             == groups.size();
-            }));
+                }));
         return viewsByRegion;
     }
 

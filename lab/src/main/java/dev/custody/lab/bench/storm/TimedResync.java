@@ -54,7 +54,8 @@ record TimedResync(
         listener.startMeasurement();
         try (var unsplitSampler =
                 new ProtectionSampler(cluster, StormGroup.listAllUnsplitGroups(parameters), healNanos)) {
-            List<TransferPlacement> placements = TransferPlacement.listPlacements(cluster.awaitSplits(splitGroups), splitGroups);
+            List<TransferPlacement> placements =
+                    TransferPlacement.listPlacements(cluster.awaitSplits(splitGroups), splitGroups);
             timer.finishPhase("detect_split");
             Polling.sleepFor(
                     Duration.ofMillis(parameters.decisionDelayMillis()).minusNanos(StormClock.readNanos() - healNanos));

@@ -17,12 +17,14 @@ record TransferPlacement(String group, String node, Role role) {
     }
 
     static List<TransferPlacement> listPlacements(Map<String, List<GroupView>> viewsByRegion, List<StormGroup> groups) {
-        Map<String, String> loserByGroup = groups.stream().collect(Collectors.toMap(StormGroup::name, StormGroup::getLoserRegion));
+        Map<String, String> loserByGroup =
+                groups.stream().collect(Collectors.toMap(StormGroup::name, StormGroup::getLoserRegion));
         List<TransferPlacement> placements = new ArrayList<>();
         viewsByRegion.forEach((region, views) -> {
             for (GroupView view : views) {
                 if (region.equals(loserByGroup.get(view.name()))) {
-                    view.replicas().forEach(node -> placements.add(new TransferPlacement(view.name(), node, Role.REPLICA)));
+                    view.replicas()
+                            .forEach(node -> placements.add(new TransferPlacement(view.name(), node, Role.REPLICA)));
                 } else if (view.primary() != null) {
                     placements.add(new TransferPlacement(view.name(), view.primary(), Role.SOURCE));
                 }
