@@ -18,6 +18,7 @@ final class DiskSet {
     private final SimulatedNode.NodeProcess process;
     private final List<DiskHandle> handles = new ArrayList<>();
     private final Runnable onFailure;
+    private String attachedGroupName;
     private boolean closed;
 
     /** {@code onFailure} runs at the first refusal or error, after which no callback does. */
@@ -35,6 +36,7 @@ final class DiskSet {
             onAttached.run();
             return;
         }
+        attachedGroupName = groupName;
         ExportName export = new ExportName(groupName, DISK_NAMES.get(handles.size()), epoch, backupId);
         process.loop()
                 .execute(() -> process.gateway().attachDisk(export, "local", result -> {
@@ -131,8 +133,10 @@ final class DiskSet {
 
     private Consumer<DiskError> createWriteCallback(Runnable next) {
         BooleanSupplier mayLackSpace = process.region().watchSpaceShortage();
+        // A write that was sent before the recovery is fenced instead.
+        boolean isUncleared = process.region().getUnclearedGroupNames().contains(attachedGroupName);
         return error -> {
-            if (error == DiskError.NO_SPACE && mayLackSpace.getAsBoolean()) {
+            if ((error == DiskError.NO_SPACE && mayLackSpace.getAsBoolean()) || (error == DiskError.STALE_CLIENTS && isUncleared)) {
                 continueIf(false, next);
             } else {
                 continueUnlessFailed(error, next);

@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import java.util.List;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.simulation.KeptCopyOracle;
@@ -15,11 +16,13 @@ final class FaultInjector {
 
     private final Scheduler scheduler;
     private final SimulatedRegion region;
+    private final Operator operator;
     private final Consumer<String> trace;
     private final KeptCopyOracle keptCopies;
     private boolean stopped;
 
-    FaultInjector(Scheduler scheduler, SimulatedRegion region, Consumer<String> trace) {
+    FaultInjector(Scheduler scheduler, SimulatedRegion region, Operator operator, Consumer<String> trace) {
+        this.operator = operator;
         this.scheduler = scheduler;
         this.region = region;
         this.trace = trace;
@@ -61,14 +64,24 @@ final class FaultInjector {
         }
     }
 
-    private void recoverGroup(Placement placement, Set<String> lostNodes) {
+    /** If the recovery accepts a loss, unmanaged clients are refused until the operator has also run {@code attachment clear}. */
+    void recoverGroup(Placement placement, Set<String> lostNodes) {
         trace.accept("recover %s without %s".formatted(placement.groupName(), lostNodes));
         region.listNodes().stream()
                 .filter(node -> node.getProcess().loop().isRunning())
                 .findFirst()
-                .ifPresent(node -> {
-                    var _ = node.recoverGroup(placement, lostNodes);
-                });
+                .ifPresent(node -> node.recoverGroup(placement, lostNodes).thenAccept(isStored -> {
+                    Placement recovered = region.getCatalog().getPlacement(placement.groupId());
+                    if (isStored && recovered.recoveryTerm() > placement.recoveryTerm()) {
+                        clearAttachments(placement.groupName());
+                    }
+                }));
+    }
+
+    private void clearAttachments(String groupName) {
+        List<String> unclearedNames = region.getUnclearedGroupNames();
+        unclearedNames.add(groupName);
+        scheduler.schedule(Duration.ZERO, () -> operator.clearAttachments(groupName, () -> unclearedNames.remove(groupName)));
     }
 
     /** Crashes one node or, now and then, the whole region. */

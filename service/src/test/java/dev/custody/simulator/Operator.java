@@ -1,5 +1,8 @@
 package dev.custody.simulator;
 
+import java.util.HashSet;
+import java.util.concurrent.Future;
+import dev.custody.group.rpc.GroupRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,12 +31,16 @@ import java.util.function.Consumer;
 /** Submits, retries and cancels the jobs of one region, and checks that their results are true and final. */
 final class Operator {
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
     private final Scheduler scheduler;
     private final SimulatedRegion region;
     private final JobSubmitter submitter;
     private final Consumer<String> trace;
     private final List<JobDefinition> jobs = new ArrayList<>();
+
+    /** The jobs of {@link #clearAttachments}, which may begin while a scenario waits for its own. */
+    private final Set<String> backgroundRequestIds = new HashSet<>();
 
     Operator(Scheduler scheduler, SimulatedRegion region, Consumer<String> trace) {
         this.scheduler = scheduler;
@@ -65,12 +72,33 @@ final class Operator {
 
     /** Runs {@code onDone} soon after the job's current attempt has ended as done. */
     void watchJob(String requestId, Runnable onDone) {
+        watchJob(requestId, onDone, () -> {});
+    }
+
+    private void watchJob(String requestId, Runnable onDone, Runnable onFailure) {
         Job job = region.getJobStore().findJob(requestId);
         if (!job.isFinished()) {
-            scheduler.schedule(WATCH_INTERVAL, () -> watchJob(requestId, onDone));
+            scheduler.schedule(WATCH_INTERVAL, () -> watchJob(requestId, onDone, onFailure));
         } else if (RegionRecord.getResult(job).outcome() == Outcome.DONE) {
             onDone.run();
+        } else {
+            onFailure.run();
         }
+    }
+
+    /** Runs {@code attachment clear} in the background, again and again until it is done. */
+    void clearAttachments(String groupName, Runnable onDone) {
+        var reply = region.callGroup(groupName, new GroupRequest.GetQuickStatus());
+        scheduler.schedule(STATUS_TIMEOUT, () -> {
+            if (reply.state() != Future.State.SUCCESS) {
+                clearAttachments(groupName, onDone);
+                return;
+            }
+            var parameters = new JobParameters(JobAction.CLEAR_ATTACHMENTS, false, groupName);
+            String requestId = submitJob(parameters, reply.join(), null);
+            backgroundRequestIds.add(requestId);
+            watchJob(requestId, onDone, () -> clearAttachments(groupName, onDone));
+        });
     }
 
     private String submitJob(String requestId, JobParameters parameters, Status status, PlannedCustody planned) {
@@ -124,7 +152,11 @@ final class Operator {
     }
 
     CommandResult getLatestResult() {
-        return getResult(jobs.size() - 1);
+        int jobIndex = jobs.size() - 1;
+        while (backgroundRequestIds.contains(jobs.get(jobIndex).requestId())) {
+            jobIndex--;
+        }
+        return getResult(jobIndex);
     }
 
     boolean isIdle(JobAction action) {

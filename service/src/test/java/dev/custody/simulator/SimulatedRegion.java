@@ -37,6 +37,7 @@ final class SimulatedRegion {
     private static final long SPACE_REPORT_DELAY_MILLIS = 3_000;
     private static final Duration AUDIT_DELAY = Duration.ofMillis(500);
 
+    private final List<String> unclearedGroupNames = new ArrayList<>();
     private final Set<AuditEvent> auditEvents = new LinkedHashSet<>();
     private static final int NODE_COUNT = 3;
 
@@ -179,6 +180,11 @@ final class SimulatedRegion {
         long startMillis = scheduler.getTimeMillis() - SPACE_REPORT_DELAY_MILLIS;
         return () ->
                 nodes.stream().filter(node -> node.wasFullSince(startMillis)).count() >= 2;
+    }
+
+    /** Names a group once for each of the {@link FaultInjector}'s recoveries with data loss whose {@code attachment clear} is not done. */
+    List<String> getUnclearedGroupNames() {
+        return unclearedGroupNames;
     }
 
     /** Sends a request through a random node. The future never completes if that node is or gets killed. */

@@ -1,5 +1,9 @@
 package dev.custody.simulator;
 
+import java.util.Queue;
+import java.util.Set;
+import java.util.Collections;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.JobAction;
@@ -17,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulator.firstSeed", 0);
     private static final long SEED_COUNT = Long.getLong("simulator.seedCount", 300);
+    private static final int SEEDS_PER_COMPLETION = 30;
     private static final int MAX_REPORTED_FAILURES = 10;
 
     @Test
@@ -35,10 +40,19 @@ class SimulationTest {
         runSeeds(seed -> new RecoveryPointSimulation(seed, variant), Math.ceilDiv(SEED_COUNT, 6));
     }
 
-    /** A seed of this scenario takes twice as long. */
+    /**
+     * A seed of this scenario takes twice as long. To guard against a schedule whose operations are all refused, each must
+     * complete in one of every {@link #SEEDS_PER_COMPLETION} seeds on average. One that is near that rate gets as many seeds again.
+     */
     @Test
     void keepsPromisesThroughRestoresDrillsAndDeletions() {
-        runSeeds(OperationsSimulation::new, Math.ceilDiv(SEED_COUNT, 2));
+        long seedCount = Math.ceilDiv(SEED_COUNT, 2);
+        Queue<String> completions = new ConcurrentLinkedQueue<>();
+        runSeeds(seed -> recordCompletions(new OperationsSimulation(seed), completions), seedCount);
+        if (!listRareOperations(completions, seedCount).isEmpty()) {
+            runSeeds(seed -> recordCompletions(new OperationsSimulation(seed), completions), FIRST_SEED + seedCount, seedCount);
+            assertThat(listRareOperations(completions, 2 * seedCount)).isEmpty();
+        }
     }
 
     @Test
@@ -91,24 +105,6 @@ class SimulationTest {
         runSeeds(ReconnectionSimulation::new, Math.ceilDiv(SEED_COUNT, 3));
     }
 
-    /** Guards against a schedule whose operations are all refused. */
-    @Test
-    void completesEveryOperationInSomeSeed() {
-        List<String> actions = LongStream.range(0, 30)
-                .parallel()
-                .boxed()
-                .flatMap(seed -> {
-                    OperationsSimulation simulation = new OperationsSimulation(seed);
-                    simulation.run();
-                    return simulation.listCompletedActions().stream();
-                })
-                .toList();
-
-        assertThat(actions)
-                .contains("PLANNED_RESYNC", "AUTOMATIC_TAKEOVER", "REFUSED_STALE_WRITE", "REFUSED_NAME_REUSE")
-                .containsAll(Stream.of(JobAction.values()).map(JobAction::name).toList());
-    }
-
     /** Guards against a workload that never reaches the bound, and so cannot find it violated. */
     @Test
     void reachesRecoveryPointBoundInMostSeeds() {
@@ -137,8 +133,36 @@ class SimulationTest {
         assertThat(second.getTrace()).isNotEmpty().isEqualTo(first.getTrace());
     }
 
+    /** {@code completions} gets each operation that the run has completed, once. */
+    private static SeededRun recordCompletions(OperationsSimulation simulation, Queue<String> completions) {
+        return new SeededRun() {
+            @Override
+            public void run() {
+                simulation.run();
+                completions.addAll(Set.copyOf(simulation.listCompletedActions()));
+            }
+
+            @Override
+            public List<String> getTrace() {
+                return simulation.getTrace();
+            }
+        };
+    }
+
+    private static List<String> listRareOperations(Queue<String> completions, long seedCount) {
+        return Stream.concat(
+                        Stream.of("PLANNED_RESYNC", "AUTOMATIC_TAKEOVER", "REFUSED_STALE_WRITE", "REFUSED_NAME_REUSE"),
+                        Stream.of(JobAction.values()).map(JobAction::name))
+                .filter(operation -> Collections.frequency(completions, operation) < seedCount / SEEDS_PER_COMPLETION)
+                .toList();
+    }
+
     private static void runSeeds(LongFunction<SeededRun> factory, long seedCount) {
-        List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + seedCount)
+        runSeeds(factory, FIRST_SEED, seedCount);
+    }
+
+    private static void runSeeds(LongFunction<SeededRun> factory, long firstSeed, long seedCount) {
+        List<AssertionError> failures = LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
                 .unordered()
                 .mapToObj(seed -> findFailure(seed, factory.apply(seed)))

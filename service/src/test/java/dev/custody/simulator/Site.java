@@ -56,11 +56,12 @@ record Site(
             checks.put(groupName, new ContinuityChecks(group, region.getName()));
             clients.put(groupName, new DiskClient(scheduler, region, groupName, group, checks.get(groupName)));
         }
+        var operator = new Operator(scheduler, region, trace);
         return new Site(
                 scheduler,
                 region,
-                new Operator(scheduler, region, trace),
-                new FaultInjector(scheduler, region, trace),
+operator,
+                new FaultInjector(scheduler, region, operator, trace),
                 clients,
                 checks);
     }
