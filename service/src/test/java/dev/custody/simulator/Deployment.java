@@ -186,7 +186,11 @@ final class Deployment {
         link.setFaultProbabilities(0, 0, 0);
         sites.forEach(site -> site.faults().stop());
         sites.forEach(Site::awaitFullReplication);
-        scheduler.runUntil("every recovery is cleared", () -> sites.stream().allMatch(site -> site.region().getUnclearedGroupNames().isEmpty()), Site.RECOVERY_TIMEOUT);
+        scheduler.runUntil(
+                "every recovery is cleared",
+                () -> sites.stream()
+                        .allMatch(site -> site.region().getUnclearedGroupNames().isEmpty()),
+                Site.RECOVERY_TIMEOUT);
     }
 
     void cutLink() {

@@ -136,7 +136,8 @@ final class DiskSet {
         // A write that was sent before the recovery is fenced instead.
         boolean isUncleared = process.region().getUnclearedGroupNames().contains(attachedGroupName);
         return error -> {
-            if ((error == DiskError.NO_SPACE && mayLackSpace.getAsBoolean()) || (error == DiskError.STALE_CLIENTS && isUncleared)) {
+            if ((error == DiskError.NO_SPACE && mayLackSpace.getAsBoolean())
+                    || (error == DiskError.STALE_CLIENTS && isUncleared)) {
                 continueIf(false, next);
             } else {
                 continueUnlessFailed(error, next);

@@ -1,12 +1,12 @@
 package dev.custody.simulator;
 
-import java.util.List;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.simulation.KeptCopyOracle;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -81,7 +81,8 @@ final class FaultInjector {
     private void clearAttachments(String groupName) {
         List<String> unclearedNames = region.getUnclearedGroupNames();
         unclearedNames.add(groupName);
-        scheduler.schedule(Duration.ZERO, () -> operator.clearAttachments(groupName, () -> unclearedNames.remove(groupName)));
+        scheduler.schedule(
+                Duration.ZERO, () -> operator.clearAttachments(groupName, () -> unclearedNames.remove(groupName)));
     }
 
     /** Crashes one node or, now and then, the whole region. */

@@ -29,11 +29,16 @@ class FaultInjectorTest {
         nodes.forEach(SimulatedNode::start);
         Version beforeRecovery = north.clients().get(GROUP_NAME).getAcknowledged();
 
-        north.faults().recoverGroup(north.region().getCatalog().listPlacements().getFirst(), Set.of(nodes.get(0).getName(), nodes.get(1).getName()));
+        north.faults()
+                .recoverGroup(
+                        north.region().getCatalog().listPlacements().getFirst(),
+                        Set.of(nodes.get(0).getName(), nodes.get(1).getName()));
         deployment.stopFaults();
         deployment.scheduler.runFor(Duration.ofSeconds(10));
 
-        assertThat(north.operator().listJobs()).anyMatch(job -> RegionRecord.getAction(job) == JobAction.CLEAR_ATTACHMENTS && RegionRecord.getResult(job).outcome() == Outcome.DONE);
+        assertThat(north.operator().listJobs())
+                .anyMatch(job -> RegionRecord.getAction(job) == JobAction.CLEAR_ATTACHMENTS
+                        && RegionRecord.getResult(job).outcome() == Outcome.DONE);
         Version afterRecovery = north.awaitVerifiedDisks(GROUP_NAME);
         assertThat(afterRecovery).isNotEqualTo(beforeRecovery).matches(version -> version.includes(beforeRecovery));
         north.operator().checkResults(north.awaitDetail(GROUP_NAME));

@@ -1,8 +1,5 @@
 package dev.custody.simulator;
 
-import java.util.HashSet;
-import java.util.concurrent.Future;
-import dev.custody.group.rpc.GroupRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +12,7 @@ import dev.custody.control.jobs.RequestIdConflictException;
 import dev.custody.group.rpc.GroupReply.Detail;
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
@@ -24,8 +22,10 @@ import dev.custody.model.RefusalReason;
 import dev.custody.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** Submits, retries and cancels the jobs of one region, and checks that their results are true and final. */

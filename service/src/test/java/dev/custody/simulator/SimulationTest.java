@@ -1,14 +1,14 @@
 package dev.custody.simulator;
 
-import java.util.Queue;
-import java.util.Set;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.JobAction;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -50,7 +50,10 @@ class SimulationTest {
         Queue<String> completions = new ConcurrentLinkedQueue<>();
         runSeeds(seed -> recordCompletions(new OperationsSimulation(seed), completions), seedCount);
         if (!listRareOperations(completions, seedCount).isEmpty()) {
-            runSeeds(seed -> recordCompletions(new OperationsSimulation(seed), completions), FIRST_SEED + seedCount, seedCount);
+            runSeeds(
+                    seed -> recordCompletions(new OperationsSimulation(seed), completions),
+                    FIRST_SEED + seedCount,
+                    seedCount);
             assertThat(listRareOperations(completions, 2 * seedCount)).isEmpty();
         }
     }

@@ -58,12 +58,7 @@ record Site(
         }
         var operator = new Operator(scheduler, region, trace);
         return new Site(
-                scheduler,
-                region,
-operator,
-                new FaultInjector(scheduler, region, operator, trace),
-                clients,
-                checks);
+                scheduler, region, operator, new FaultInjector(scheduler, region, operator, trace), clients, checks);
     }
 
     /** The trail must come to hold each of the operator's changes in the group's history, and no other. */

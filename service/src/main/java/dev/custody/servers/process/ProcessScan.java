@@ -20,16 +20,24 @@ final class ProcessScan {
     /** The processes that have an instance's ID in their environment, or its record open. */
     private final Map<String, List<ProcessStatus>> processesByInstanceId = new HashMap<>();
 
+    private final Map<Long, ProcessRecord> recordsByPid = new HashMap<>();
     private final Map<UUID, ProcessRecord> inheritedRecords = new LinkedHashMap<>();
 
     private ProcessScan() {}
 
     static ProcessScan scanProcesses() throws IOException {
+        return new ProcessScan().scanAgain();
+    }
+
+    /** Reading a process's record costs several times as much as its status, so the new scan takes over those that this one has read. */
+    ProcessScan scanAgain() throws IOException {
         var scan = new ProcessScan();
         for (ProcessStatus process : ProcessStatus.listLiveProcesses()) {
             // This process opens records too, under any descriptor.
             if (process.pid() != ProcessHandle.current().pid()) {
-                scan.addProcess(process);
+                ProcessStatus known = processesByPid.get(process.pid());
+                boolean isKnown = known != null && known.startTicks() == process.startTicks();
+                scan.addProcess(process, isKnown ? recordsByPid.get(process.pid()) : null);
             }
         }
         return scan;
@@ -83,12 +91,13 @@ final class ProcessScan {
         }
     }
 
-    private void addProcess(ProcessStatus process) throws IOException {
+    private void addProcess(ProcessStatus process, @Nullable ProcessRecord knownRecord) throws IOException {
         processesByPid.put(process.pid(), process);
         addToIndex(processesBySessionId, process.sessionId(), process);
         addToIndex(processesByParentPid, process.parentPid(), process);
-        ProcessRecord record = ProcessRecordStore.findInheritedRecord(process);
+        ProcessRecord record = knownRecord != null ? knownRecord : ProcessRecordStore.findInheritedRecord(process);
         if (record != null) {
+            recordsByPid.put(process.pid(), record);
             inheritedRecords.putIfAbsent(record.instance().instanceId(), record);
         }
         String instanceId = record == null

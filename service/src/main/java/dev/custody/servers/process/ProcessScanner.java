@@ -21,7 +21,7 @@ final class ProcessScanner {
         try {
             if (latestScan == null || latestScanNumber <= outdatedScanNumber) {
                 long scanNumber = startedScanCount.incrementAndGet();
-                latestScan = ProcessScan.scanProcesses();
+                latestScan = latestScan == null ? ProcessScan.scanProcesses() : latestScan.scanAgain();
                 latestScanNumber = scanNumber;
             }
             return latestScan;
