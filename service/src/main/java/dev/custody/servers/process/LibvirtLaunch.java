@@ -22,10 +22,14 @@ record LibvirtLaunch(LibvirtTemplate template, ServerInstance instance, QemuMoni
 
     private static final String GATEWAY_LINK = "nbd.sock";
 
-    /** libvirt removes the previous instance's domain only some time after its process has exited. */
+    /**
+     * The lock keeps systemd-tmpfiles from deleting the gateway's link, through which QEMU reconnects months later. libvirt
+     * removes the previous instance's domain only some time after its process has exited.
+     */
     private static final String SCRIPT = """
             name=$1 domain=$2 fifo=$3 flags=$4
             shift 4
+            exec 7<"${fifo%/*}" && flock --shared 7 || exit
             for _ in $(seq 50); do "$@" domid "$name" >/dev/null 2>&1 || break; sleep 0.1; done
             mkfifo "$fifo" && exec 8<>"$fifo" && "$@" create $flags "$domain" 8>&- && rm "$domain" && exec cat <"$fifo" 8>&-
             """;
