@@ -50,10 +50,6 @@ public final class DiskHandle {
         return group.groupId();
     }
 
-    public int getDiskNumber() {
-        return attachment.diskNumber();
-    }
-
     public long getSizeBytes() {
         return attachment.sizeBytes();
     }

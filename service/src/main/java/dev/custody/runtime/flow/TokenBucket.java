@@ -22,11 +22,6 @@ public final class TokenBucket {
         tokenBytes -= (double) byteCount;
     }
 
-    /** Discards the tokens, or the overdraft. */
-    public void clearTokens() {
-        tokenBytes = 0;
-    }
-
     /** Returns a negative value while the bucket is overdrawn. */
     public double getTokenBytes() {
         return tokenBytes;
