@@ -5,6 +5,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.IoEventLoop;
+import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,7 +26,7 @@ public final class NettyEventLoop implements EventLoop {
     private final Consumer<Throwable> fatalHandler;
 
     // Identifiers drawn on different nodes must not collide, so a generator seeded from the clock is not enough.
-    private final RandomGenerator random = new SecureRandom();
+    private final RandomGenerator random = createRandom();
 
     NettyEventLoop(IoEventLoop thread, Executor backgroundPool, Consumer<Throwable> fatalHandler) {
         this.thread = thread;
@@ -83,6 +84,15 @@ public final class NettyEventLoop implements EventLoop {
     @Override
     public RandomGenerator getRandom() {
         return random;
+    }
+
+    /** All instances of the default algorithm share one lock, for which a loop would wait behind any other thread. */
+    private static SecureRandom createRandom() {
+        try {
+            return SecureRandom.getInstance("DRBG");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException(exception);
+        }
     }
 
     @Override

@@ -10,12 +10,14 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +131,7 @@ public final class ProcessCommands implements HostCommands {
             Map<String, String> variables,
             CompletableFuture<?> result)
             throws IOException, InterruptedException {
-        Path outputFile = Files.createTempFile("custody-command-", ".log");
+        Path outputFile = createOutputFile();
         try {
             ProcessBuilder builder = new ProcessBuilder(definition.command())
                     .directory(workingDirectory.toFile())
@@ -150,6 +152,15 @@ public final class ProcessCommands implements HostCommands {
         } finally {
             Files.deleteIfExists(outputFile);
         }
+    }
+
+    /** {@link Files#createTempFile} draws each name under a global lock, which serializes the probes of a mass start. */
+    private static Path createOutputFile() throws IOException {
+        String fileName =
+                "custody-command-%x.log".formatted(ThreadLocalRandom.current().nextLong());
+        return Files.createFile(
+                Path.of(System.getProperty("java.io.tmpdir"), fileName),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
 
     private static void killIfAlive(Process process) {
