@@ -52,8 +52,27 @@ work kept at a load average of 65 to 170:
 | 1,000 | 512 | 6.0, 2.6, 5.3 | 24.5, 19.0, 22.5 |
 | 4,000 | 4,096 after the first group has moved | 13.4, 15.5 | 42.2, 53.2 |
 
-The target is missed in these runs, and they cannot show whether a quiet machine meets it. The larger window's own gain was not measured.
+The larger window's own gain was not measured.
 
 At 4,000 groups a start took a median of 1.6 to 4.7 s beyond its probe, against 0.1 to 0.8 s at 1,000, and up to 19 s. Each node starts 1,000 servers and as many probes within a few
-seconds, with one thread for each. In one run a node's shards missed 8 heartbeats meanwhile. A limit on concurrent starts is the next thing to try.
+seconds, with one thread for each. In one run a node's shards missed 8 heartbeats meanwhile.
 The nodes' Java code was not the limit: about a third of its samples were the supervisor's tick, which visits every server each 100 ms.
+
+## Where the time went
+
+On a quiet machine with 32 cores, three failovers of 4,000 groups took 29.6, 30.4 and 29.7 s, so load was not the only cause. The stops took 7.5 s, the probes 15 s,
+and the starts of the two large tiers 7.5 s beyond their probes. The following profiles are from the loaded machine, and only their CPU times are comparable.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A stop waits for two scans of all processes, and each tier for the one before | A scan of 4,500 processes took 380 to 440 ms of CPU time, most of it to decode every server's record | A scan takes over the previous one's records: 150 to 200 ms. Reading only the statuses takes 110 to 160 |
+| All default instances of `SecureRandom` share one lock | In thread dumps, 29 to 111 probes waited for it in `Files.createTempFile`, and up to three of four shards behind them, for query IDs | Each event loop has its own generator, and probes name their files without one. Four later dumps showed no waiter |
+| Starting a process | 8 to 10 ms of CPU time for a server, which takes four `exec` calls, and about 4 for a probe. That is 45 s for the last tier, or 1.4 s on 32 cores (computed) | None |
+| The JDK creates a thread for each live child, one at a time | Shards waited in `Thread.start` for a background thread | None |
+
+The flight recorder had missed the lock, because it samples running threads. Two guesses were wrong. One was that starts get slower with the open descriptors
+of concurrent starts: 2,000 descriptors triple a start's cost, but a node has 300. The other was that a limit on concurrent starts would help much. In a separate program,
+1,000 starts took 1.2 and 3.0 s without a limit, 1.0 and 1.5 s with 16, and 1.7 and 2.2 s with 4, at about the same CPU time.
+
+Not tried: `posix_spawn` and `pidfd_open` through the foreign function interface, which would need one `exec` and no thread for a server,
+and a slower tick for settled servers, which take 15% of a shard's samples.

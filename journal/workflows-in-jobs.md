@@ -27,4 +27,4 @@ all its checks. So no custody rule changed, and the job's stored format did not.
 - `restore-checks.js` is no second workflow, as we had assumed. It tells the operator what a region cannot know during a cut, and stays.
 - A first draft had the client submit the copy and the restore together. A failed copy then left a queued restore that a later, unrelated copy could have started.
 
-Not done: one class for each action with typed parameters. `JobTarget` still has 14 optional fields. Each action's dry run already runs the action's own code.
+The actions themselves were restructured later: see [one class for each job action](job-actions.md).
