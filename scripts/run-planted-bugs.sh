@@ -38,7 +38,8 @@ trap 'rm -rf "$copy"' EXIT
 log_directory=$(mktemp -d -t planted-bugs-XXXXXX)
 missed_count=0
 for argument in "$@"; do
-  patch_file=$(readlink -e "$argument")
+  # A linked patch uses the arguments in the link's directory.
+  patch_file=$(realpath --no-symlinks -e "$argument")
   log_file=$log_directory/$(basename "$patch_file" .patch).log
   find "$copy" -mindepth 1 -delete
   git -C "$root" ls-files -z | tar -C "$root" --null --files-from=- -cf - | tar -C "$copy" -xf -
