@@ -178,4 +178,4 @@ A model that did not write the change read it, and did not run it.
 | Test | Change | Verdict |
 |---|---|---|
 | The console's `backup.test.js` | It reloads the page before its check | As strict. It does not check that an open tab refreshes by itself |
-| `ResyncPriorityIT` | None | It failed once on an overloaded machine and passed afterwards. The cause is unknown, so it is in the known issues |
+| `ResyncPriorityIT` | None | It failed once on an overloaded machine and passed afterwards. [The likely cause](link-scheduler.md#resyncpriorityit) is the data in flight in the previous order |

@@ -168,3 +168,5 @@ A wrong guess: that the sender's flag would suffice. The slow node's unreceived 
 A lower end from the least loaded node of each such transfer was too high in 2 to 13% of the samples, or under a tenth of the actual time.
 
 A group that stores nothing for 5 s without waiting for the link has no rate, so the job names it and gives no time. Before, a blocked group got a range too.
+
+Six storms on processes, in docs/reference/performance.md, then held 81 of 87 ranges. All misses had compressible data, and the worst was 1.6 times.
