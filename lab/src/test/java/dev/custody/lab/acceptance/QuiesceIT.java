@@ -7,6 +7,7 @@ import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
 import dev.custody.lab.local.ClusterOptions;
+import dev.custody.lab.local.LocalNode;
 import dev.custody.node.NodeConfiguration.Driver;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,9 +17,9 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The freeze runs the shell code in the file "action", and both commands append to the file "events". */
+/** The freeze runs the shell code in the file "action", and both commands append to the file "SERVER.events". */
 class QuiesceIT {
-    private static final String SCRIPT = "cd \"$CUSTODY_PARAMETER_DIRECTORY\"; echo $0 $CUSTODY_SERVER >> events";
+    private static final String SCRIPT = "cd \"$CUSTODY_PARAMETER_DIRECTORY\"; echo $0 >> $CUSTODY_SERVER.events";
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster(ClusterOptions.DEFAULT.withExtraDrivers(Map.of(
@@ -34,20 +35,23 @@ class QuiesceIT {
                     null))));
 
     @Test
-    void thawsAfterASuccessAFailureAndAKillOfTheHost() throws IOException {
+    void thawsTwoServersOfOneHostAfterASuccessAFailureAndAKillWithAWipe() throws IOException {
         Path groupFile = cluster.writeGroupFile("""
                 name: orders
                 active_region: north
                 servers:
-                  - {name: db, driver: sleeper, hosts: {north: north-2}, parameters: {directory: "%s"},
+                  - {name: db, driver: sleeper, hosts: {north: north-2}, parameters: {directory: "%1$s"},
                      disks: [{name: data, size: 1MiB}]}
+                  - {name: web, driver: sleeper, hosts: {north: north-2}, parameters: {directory: "%1$s"},
+                     disks: [{name: pages, size: 1MiB}]}
                 """.formatted(cluster.getWorkingDirectory()));
         cluster.runCustody("group", "apply", "-f", groupFile.toString()).assertSuccess();
         cluster.runCustody("group", "wait", "orders", "--for", "protected").assertSuccess();
-        Operator.awaitCondition("the server runs")
-                .untilAsserted(
-                        () -> assertThat(cluster.runCustody("server", "list").stdout())
-                                .contains("running"));
+        Operator.awaitCondition("both servers run")
+                .untilAsserted(() -> assertThat(
+                                cluster.runCustody("server", "list").stdout().lines())
+                        .filteredOn(line -> line.contains("running"))
+                        .hasSize(2));
 
         createPoint("true").assertSuccess();
         awaitThawCount(1);
@@ -57,8 +61,13 @@ class QuiesceIT {
         assertThat(cluster.runCustodyJson("backup", "list", "orders").findValuesAsText("quiesced"))
                 .containsExactlyInAnyOrder("true", "false");
 
-        long hostPid = cluster.getLocalCluster().readState().getNode("north-2").pid();
-        assertThat(createPoint("kill -KILL " + hostPid).exitCode()).isNotEqualTo(ExitCode.DONE);
+        LocalNode host = cluster.getLocalCluster().readState().getNode("north-2");
+        String killAndWipe = """
+                until [ $(cat db.events web.events | grep -c freeze) = 6 ]; do sleep 0.1; done
+                kill -KILL %d
+                rm -rf '%s/servers'
+                """.formatted(host.pid(), host.dataDirectory());
+        assertThat(createPoint(killAndWipe).exitCode()).isNotEqualTo(ExitCode.DONE);
         awaitThawCount(3);
     }
 
@@ -68,8 +77,11 @@ class QuiesceIT {
     }
 
     private void awaitThawCount(int count) {
-        Operator.awaitCondition("the server is thawed")
-                .untilAsserted(() -> assertThat(cluster.getWorkingDirectory().resolve("events"))
-                        .hasContent("freeze db\nthaw db\n".repeat(count)));
+        for (String server : List.of("db", "web")) {
+            Operator.awaitCondition("server=" + server + " is thawed")
+                    .untilAsserted(
+                            () -> assertThat(cluster.getWorkingDirectory().resolve(server + ".events"))
+                                    .hasContent("freeze\nthaw\n".repeat(count)));
+        }
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.primary.ServerSupervisor;
+import dev.custody.servers.ServerInstance;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,14 +20,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs {@code freeze.sh} in a session of its own, so that the server is thawed even if this node is killed or paused. */
-record FreezeProcess(FreezeDefinition definition, Path workingDirectory, Map<String, String> variables) {
+record FreezeProcess(
+        FreezeDefinition definition, ProcessRecordStore store, ServerInstance instance, Map<String, String> variables) {
     private static final Logger LOG = LoggerFactory.getLogger(FreezeProcess.class);
 
     /** Blocks until the server is thawed. {@code result} gets the reason if it was not frozen. */
     void runFreeze(CompletableFuture<Optional<String>> result, CompletableFuture<?> thawSignal) {
-        Path logFile = workingDirectory.resolve("freeze.log");
+        Path logFile = store.getServerFile(instance, ".freeze-log");
         try {
-            ProcessBuilder builder = ProcessSessions.createProcessBuilder(buildCommand(), workingDirectory, logFile)
+            ProcessBuilder builder = ProcessSessions.createProcessBuilder(
+                            buildCommand(), store.getWorkingDirectory(instance), logFile)
                     .redirectInput(Redirect.PIPE)
                     .redirectOutput(Redirect.PIPE)
                     .redirectErrorStream(false)
@@ -52,6 +55,7 @@ record FreezeProcess(FreezeDefinition definition, Path workingDirectory, Map<Str
                     "-c",
                     new String(script.readAllBytes(), UTF_8),
                     "custody-freeze",
+                    store.getServerFile(instance, ".freeze-lock").toString(),
                     Long.toString(ServerSupervisor.FREEZE_TIMEOUT.toSeconds()),
                     Integer.toString(definition.freezeCommand().size())));
             command.addAll(definition.freezeCommand());

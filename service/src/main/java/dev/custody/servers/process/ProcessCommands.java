@@ -82,7 +82,8 @@ public final class ProcessCommands implements HostCommands {
         var result = new CompletableFuture<Optional<String>>();
         Thread.startVirtualThread(() -> new FreezeProcess(
                         definition,
-                        new ProcessRecordStore(dataDirectory).getWorkingDirectory(instance),
+                        new ProcessRecordStore(dataDirectory),
+                        instance,
                         ServerEnvironment.createProbeVariables(instance, server, region))
                 .runFreeze(result, thawSignal));
         return result;

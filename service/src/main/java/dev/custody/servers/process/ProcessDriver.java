@@ -10,6 +10,7 @@ import dev.custody.servers.ServerMessage.MigrationEndpoint;
 import dev.custody.servers.process.ProcessRecord.StopPhase;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -367,6 +368,8 @@ public final class ProcessDriver implements ServerDriver {
         lastStopGraces.put(
                 record.instance().driverName(),
                 Duration.ofMillis(record.requireDriver().stopGraceMillis()));
+        // Probes and freezes run in this directory, which a wiped or old data directory lacks.
+        Files.createDirectories(store.getWorkingDirectory(record.instance()));
         ProcessStatus oldest = processes.getFirst();
         if (record.leader() == null && oldest.pid() == oldest.sessionId()) {
             saveRecord(record.withLeader(oldest));

@@ -184,7 +184,7 @@ final class ProcessRecordStore {
         }
     }
 
-    private Path getServerFile(ServerInstance instance, String suffix) {
+    Path getServerFile(ServerInstance instance, String suffix) {
         return getWorkingDirectory(instance).resolve(Names.checkName("server", instance.serverName()) + suffix);
     }
 }

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
 # Freezes one server, and thaws it after a line on stdin or after the timeout. It outlives the node that starts it.
 # It prints "frozen", or why the server is not.
-# Usage: freeze.sh TIMEOUT_SECONDS FREEZE_WORD_COUNT FREEZE_COMMAND... THAW_COMMAND...
-timeout_seconds=$1
-freeze_command=("${@:3:$2}")
-thaw_command=("${@:3+$2}")
+# Usage: freeze.sh LOCK_FILE TIMEOUT_SECONDS FREEZE_WORD_COUNT FREEZE_COMMAND... THAW_COMMAND...
+lock_file=$1
+timeout_seconds=$2
+freeze_command=("${@:4:$3}")
+thaw_command=("${@:4+$3}")
 trap '' PIPE
 
 run_command() {
@@ -12,7 +13,7 @@ run_command() {
 }
 
 # An earlier thaw must not end this freeze.
-exec 9>freeze.lock
+exec 9>"$lock_file"
 if ! flock --wait "$timeout_seconds" 9; then
   echo "an earlier freeze has not ended"
   exit
@@ -27,8 +28,8 @@ else
   echo "freeze_command ended with exit code $?"
 fi
 # A failed command may have frozen a part of the server. A guest whose writes are held answers only after hours.
-while [[ -e freeze.lock ]] && ((SECONDS < 86400)); do
-  run_command "${thaw_command[@]}" && exit
+# A server outlives a wipe of the data directory, which therefore ends only the repetitions.
+until run_command "${thaw_command[@]}"; do
+  [[ -e $lock_file && $SECONDS -lt 86400 ]] || exit 1
   sleep 2
 done
-exit 1

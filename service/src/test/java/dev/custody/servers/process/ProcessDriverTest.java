@@ -177,6 +177,9 @@ class ProcessDriverTest {
         ProcessDriver restartedDriver = openDriver("false");
         assertThat(restartedDriver.listAdoptedInstances()).containsExactly(instance);
         assertThat(listPids()).containsExactly(pid);
+        assertThat(dataDirectory.resolve("servers/orders"))
+                .as("the working directory of probes and freezes")
+                .isDirectory();
 
         restartedDriver.requestStop(instance);
         waitForState(restartedDriver, State.EXITED);
