@@ -4,6 +4,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.TokenBucket;
 import java.util.OptionalDouble;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.DoubleStream;
 
 /**
@@ -33,11 +34,15 @@ final class EncodingBudget {
 
     private static final long RECURRENCE_MILLIS = 8_000;
 
+    /** Beside a faster codec, uncompressed chunks would multiply the link bytes, and save under a third of the time. */
+    private static final double MAX_CAPACITY_OVER_LINK_RATE = 2;
+
     private static final double MIN_BYTES_PER_MILLI = 1e3;
     private static final double MAX_BYTES_PER_MILLI = 1e9;
 
     private final EventLoop loop;
     private final BooleanSupplier isLinkSaturated;
+    private final LongSupplier ceilingBytesPerSecond;
     private final TokenBucket bucket;
     private final StageMeter encoder = new StageMeter();
     private final StageMeter decoder = new StageMeter();
@@ -51,7 +56,8 @@ final class EncodingBudget {
     private long lastUnlimitedMillis;
 
     /** While {@code isLinkSaturated}, an uncompressed chunk would take the link from other shards' encoded ones. */
-    EncodingBudget(EventLoop loop, BooleanSupplier isLinkSaturated) {
+    EncodingBudget(EventLoop loop, BooleanSupplier isLinkSaturated, LongSupplier ceilingBytesPerSecond) {
+ this.ceilingBytesPerSecond = ceilingBytesPerSecond;
         this.loop = loop;
         this.isLinkSaturated = isLinkSaturated;
         this.updateMillis = loop.getMonotonicMillis();
@@ -113,7 +119,8 @@ final class EncodingBudget {
                         encoder.completeInterval(elapsedMillis).stream(),
                         decoder.completeInterval(elapsedMillis).stream())
                 .min();
-        if (capacity.isEmpty() || isLinkSaturated.getAsBoolean()) {
+        double maxLimitingBytesPerMilli = MAX_CAPACITY_OVER_LINK_RATE * ceilingBytesPerSecond.getAsLong() / 1000;
+        if (capacity.isEmpty() || capacity.getAsDouble() > maxLimitingBytesPerMilli || isLinkSaturated.getAsBoolean()) {
             lastUnlimitedMillis = nowMillis;
         }
         long confirmationMillis = nowMillis - lastLimitedMillis < RECURRENCE_MILLIS ? 0 : CONFIRMATION_MILLIS;

@@ -48,6 +48,7 @@ class EncodedTransferTest {
     private LongFunction<byte[]> targetContent = EncodedTransferTest::generateEditedBlock;
     private final ChangedBlocks senderLayers = createLayers(senderLoop);
     private final ChangedBlocks receiverLayers = createLayers(receiverLoop);
+    private long ceilingBytesPerSecond = 1_250_000_000;
     private long linkBytes;
     private long stagedAddress;
 
@@ -99,6 +100,17 @@ class EncodedTransferTest {
         assertThat(seconds).isLessThan((double) DELTA_BYTES / readBytesPerSecond);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void encodesEveryChunkWhileTheCodecIsMuchFasterThanTheLinkRate(boolean isSenderSlow) {
+        ceilingBytesPerSecond = 8_000_000;
+        (isSenderSlow ? senderLayers : receiverLayers).setSourceReadRate(3 * ceilingBytesPerSecond);
+
+        runTransfer(ceilingBytesPerSecond, 80);
+
+        assertThat((double) linkBytes).isLessThan(1.03 * BLOCK_COUNT * EDITED_BYTES);
+    }
+
     @Test
     void sendsEqualDisksOnce() {
         targetContent = address -> generateBlock(-1 - address % (BLOCK_COUNT / 7));
@@ -119,7 +131,7 @@ class EncodedTransferTest {
         });
         Network region =
                 new NetworkFabric(scheduler).attachNode(senderLink.getLocalNode(), senderLoop, List.of("north-1"));
-        FlowScheduler flows = new LinkCoordinator(senderLoop, () -> 1_250_000_000).attachShard(0, senderLoop, region);
+        FlowScheduler flows = new LinkCoordinator(senderLoop, () -> ceilingBytesPerSecond).attachShard(0, senderLoop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
         DeltaTransfer transfer = new TransferScheduler(
                         senderLoop,
