@@ -174,7 +174,7 @@ final class Outbox {
         final Map<UUID, AppendEntries> commitNotifications = new LinkedHashMap<>();
         final PermitQueue readPermits = new PermitQueue(loop, MAX_BACKGROUND_READ_COUNT);
         long payloadByteCount;
-        int maxPayloadBytes = IntakeCredit.MIN_PAYLOAD_BYTES;
+        int maxPayloadBytes = IntakeCredit.EFFICIENT_PAYLOAD_BYTES;
         long extendedBytes;
         long reportedLocalBytes;
 

@@ -20,16 +20,23 @@ final class CommitCredit {
     private long committedBytes;
     private long creditBytes = INITIAL_BYTES;
 
+    /** That of the last chunk that had no other ahead of it. A smaller credit would not shorten it. */
+    private long idleLatencyMillis;
+
     StagedChunk recordStaging(long nowMillis, int byteCount) {
         return new StagedChunk(byteCount, nowMillis, committedBytes);
     }
 
     /** Measures the rate over the chunk's whole latency, because commits come in bursts. */
     void recordCommit(long nowMillis, StagedChunk chunk) {
-        committedBytes += chunk.byteCount();
         long latencyMillis = Math.max(1, nowMillis - chunk.stagingMillis());
-        long queueBytes = (committedBytes - chunk.committedBytesAtStaging()) * TARGET_QUEUE_MILLIS / latencyMillis;
-        creditBytes = Math.min(MAX_BYTES, MIN_BYTES + queueBytes);
+        boolean wasIdle = committedBytes == chunk.committedBytesAtStaging();
+        idleLatencyMillis = wasIdle ? latencyMillis : Math.min(idleLatencyMillis, latencyMillis);
+        committedBytes += chunk.byteCount();
+        long targetMillis = idleLatencyMillis + TARGET_QUEUE_MILLIS;
+        long queueBytes = (committedBytes - chunk.committedBytesAtStaging()) * targetMillis / latencyMillis;
+        // A chunk that is not late shows only how much its sender has sent.
+        creditBytes = Math.clamp(MIN_BYTES + queueBytes, latencyMillis > targetMillis ? 0 : creditBytes, MAX_BYTES);
     }
 
     long getCreditBytes() {

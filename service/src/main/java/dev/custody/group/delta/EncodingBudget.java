@@ -57,7 +57,7 @@ final class EncodingBudget {
 
     /** While {@code isLinkSaturated}, an uncompressed chunk would take the link from other shards' encoded ones. */
     EncodingBudget(EventLoop loop, BooleanSupplier isLinkSaturated, LongSupplier ceilingBytesPerSecond) {
- this.ceilingBytesPerSecond = ceilingBytesPerSecond;
+        this.ceilingBytesPerSecond = ceilingBytesPerSecond;
         this.loop = loop;
         this.isLinkSaturated = isLinkSaturated;
         this.updateMillis = loop.getMonotonicMillis();

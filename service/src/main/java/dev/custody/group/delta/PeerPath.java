@@ -43,7 +43,7 @@ final class PeerPath {
     }
 
     /** Returns whether the node's last credit was for the smallest chunks. */
-    boolean isUnmeasuredOrSlow() {
+    boolean hasSlowFollower() {
         return hasCredit && maxChunkBytes == IntakeCredit.MIN_PAYLOAD_BYTES;
     }
 

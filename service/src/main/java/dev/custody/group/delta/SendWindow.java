@@ -116,11 +116,11 @@ final class SendWindow {
     /** One chunk is always allowed, because its receipt brings new credit. */
     private long computeMaxUnreceivedBytes() {
 
-        if (receivedBytes == 0 && creditClass != TrafficClass.MIRROR && path.isUnmeasuredOrSlow()) {
+        if (receivedBytes == 0 && creditClass != TrafficClass.MIRROR && path.hasSlowFollower()) {
             return IntakeCredit.MIN_PAYLOAD_BYTES;
         }
         ChunkCredit credit = getCredit();
-        // Small chunks are for followers that are slow or not yet measured. A full burst would be hundreds of them.
+        // Small chunks are for followers that are slow. A full burst would be hundreds of them.
         long burstBytes = creditClass == TrafficClass.MIRROR || !path.hasCredit()
                 ? credit.link().burstBytes()
                 : Math.min(credit.link().burstBytes(), (long) MAX_CHUNKS_PER_BURST * credit.maxChunkBytes());
@@ -181,7 +181,7 @@ final class SendWindow {
         long maxStripeChunkBytes = Math.max(stripeBytes, Math.min((long) (stripeBytes * expectedRatio), maxBytes / 2));
         long maxChunkBytes = Math.clamp(
                 (long) (computeMaxUnreceivedBytes() * expectedRatio) / MIN_CHUNKS_PER_WINDOW,
-                IntakeCredit.MIN_PAYLOAD_BYTES,
+                Math.min(IntakeCredit.EFFICIENT_PAYLOAD_BYTES, getCredit().maxChunkBytes()),
                 getCredit().maxChunkBytes());
         return (int) Math.min(Math.min(maxBytes, maxChunkBytes), maxStripeChunkBytes);
     }

@@ -51,7 +51,8 @@ public final class TransferScheduler {
         this.encodingBudget = new EncodingBudget(
                 loop,
                 () -> options.assumesSaturatedLink()
-                        || flowScheduler.getLinkStatus().saturated(), flowScheduler::getCeilingBytesPerSecond);
+                        || flowScheduler.getLinkStatus().saturated(),
+                flowScheduler::getCeilingBytesPerSecond);
         this.stagingBudget = new StagingBudget(options.maxUnloggedBytes());
     }
 

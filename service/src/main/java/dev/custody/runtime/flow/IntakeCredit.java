@@ -13,7 +13,16 @@ import java.util.Map;
 public final class IntakeCredit {
     public static final int MIN_PAYLOAD_BYTES = 16 << 10;
 
+    /**
+     * Each chunk costs a log entry and a dozen messages, so only a path that has proven slow gets smaller ones than this. Busy
+     * nodes would otherwise become busier (journal/chunk-size-collapse.md).
+     */
+    public static final int EFFICIENT_PAYLOAD_BYTES = 128 << 10;
+
     private static final long TARGET_QUEUE_MILLIS = 25;
+
+    /** A path has proven slow if {@link #EFFICIENT_PAYLOAD_BYTES} would take longer at the rate of its fastest payload. */
+    private static final long MAX_PAYLOAD_MILLIS = 200;
 
     /** A path that is slow while idle may get slower by this fraction, so that its window grows in few round trips. */
     private static final double MIN_TARGET_FRACTION = 0.25;
@@ -85,7 +94,7 @@ public final class IntakeCredit {
                 new Credit(loop, path, flow, Math.min(maxBytes, path.getMaxPayloadBytes(1)), 0, onGranted));
     }
 
-    /** Returns the decoded size of which two payloads fit in the window of {@code sourceName}, at {@code compressionRatio}. */
+    /** Returns the decoded size of which two payloads fit in the window of {@code sourceName}, at {@code compressionRatio}, or an efficient one. */
     public synchronized int getMaxPayloadBytes(String sourceName, double compressionRatio) {
         return getInboundPath(sourceName).getMaxPayloadBytes(Math.min(compressionRatio, MAX_COMPRESSION_RATIO));
     }
@@ -137,7 +146,9 @@ public final class IntakeCredit {
         long provenMillis;
 
         int getMaxPayloadBytes(double compressionRatio) {
-            return (int) Math.max(MIN_PAYLOAD_BYTES, (double) windowBytes * compressionRatio / MIN_GRANT_COUNT);
+            long efficientBytes = Math.clamp(
+                    provenBytes * MAX_PAYLOAD_MILLIS / TARGET_QUEUE_MILLIS, MIN_PAYLOAD_BYTES, EFFICIENT_PAYLOAD_BYTES);
+            return (int) Math.max((double) efficientBytes, (double) windowBytes * compressionRatio / MIN_GRANT_COUNT);
         }
 
         Credit addWaiter(Credit credit) {

@@ -23,8 +23,8 @@ class ChunkEncoderTest {
     private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
     private final byte[] baseContent = generateContent();
     private final ChangedBlocks layers = new ChangedBlocks(loop, baseContent);
-    private final ChunkEncoder encoder =
-            new ChunkEncoder(new ChunkCompressor(loop, 4), new EncodingBudget(loop, () -> false, () -> Long.MAX_VALUE), layers, 0, 1);
+    private final ChunkEncoder encoder = new ChunkEncoder(
+            new ChunkCompressor(loop, 4), new EncodingBudget(loop, () -> false, () -> Long.MAX_VALUE), layers, 0, 1);
 
     ChunkEncoderTest() {
         layers.setBaseContent(baseContent);

@@ -12,19 +12,23 @@ class CommitCreditTest {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-        # chunkCount, latencyMillis, expectedCreditMib
-         1,      0, 56
-         1,    100, 24
-        40,   2000, 44
-        40,  20000,  8
+        # chunkCount, firstLatencyMillis, lastLatencyMillis, expectedCreditMib
+         2,    0,     0, 56
+         2,  100,   100, 46
+        20,  500,  2500, 24
+        20,  500, 25000,  6
+        20, 8000,  8000, 29
+         2, 8000,  8000,  8
         """)
-    void followsTheRateOverTheLatencyOfABurstOfCommits(int chunkCount, long latencyMillis, long expectedCreditMib) {
+    void followsTheRateOverTheLatencyOfABurstOfCommits(
+            int chunkCount, long firstLatencyMillis, long lastLatencyMillis, long expectedCreditMib) {
         var credit = new CommitCredit();
         List<CommitCredit.StagedChunk> chunks = Stream.generate(() -> credit.recordStaging(0, MIB))
                 .limit(chunkCount)
                 .toList();
 
-        chunks.forEach(chunk -> credit.recordCommit(latencyMillis, chunk));
+        credit.recordCommit(firstLatencyMillis, chunks.getFirst());
+        chunks.stream().skip(1).forEach(chunk -> credit.recordCommit(lastLatencyMillis, chunk));
 
         assertThat(credit.getCreditBytes()).isEqualTo(expectedCreditMib * MIB);
     }

@@ -131,7 +131,8 @@ class EncodedTransferTest {
         });
         Network region =
                 new NetworkFabric(scheduler).attachNode(senderLink.getLocalNode(), senderLoop, List.of("north-1"));
-        FlowScheduler flows = new LinkCoordinator(senderLoop, () -> ceilingBytesPerSecond).attachShard(0, senderLoop, region);
+        FlowScheduler flows =
+                new LinkCoordinator(senderLoop, () -> ceilingBytesPerSecond).attachShard(0, senderLoop, region);
         var delta = new Delta(1, 1, Snapshot.INITIAL.id(), TARGET.id());
         DeltaTransfer transfer = new TransferScheduler(
                         senderLoop,

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flows with unlimited demand fetch through one FIFO queue. */
@@ -92,6 +93,17 @@ final class IntakeCreditTest {
             scheduler.runFor(Duration.ofMillis(step == 0 ? 2_000 : 100));
             assertThat(intake.getMaxPayloadBytes("n1", 1)).isGreaterThan(4 * PAYLOAD_BYTES);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 131072", "100, 65536", "2000, 16384"})
+    void asksForSmallPayloadsOnlyOnAPathThatHasProvenSlow(int latencyMillis, int expectedPayloadBytes) {
+        IntakeCredit.Credit credit = intake.requestCredit(loop, "n1", RESYNC, PAYLOAD_BYTES, PAYLOAD_BYTES, () -> {});
+        scheduler.runFor(Duration.ofMillis(latencyMillis));
+
+        credit.recordArrival();
+
+        assertThat(intake.getMaxPayloadBytes("n1", 1)).isCloseTo(expectedPayloadBytes, withinPercentage(2));
     }
 
     @Test
