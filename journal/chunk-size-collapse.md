@@ -70,3 +70,40 @@ timed out while another's arrived. Repetitions now back off, and any arrival cou
   packets, so both figures mostly count retransmission timeouts.
 - **Scaling the region's chunk size by the compression ratio too.** With slow base reads, 16 larger chunks wait for the encoder, and the link idles for 0.8 s.
 - **Folds during the storm** were the first guess for the database storm. They had 1.4 of 107 CPU-s in its profile.
+
+## A floor for chunks
+
+A trace of 600 groups still showed a median chunk of 16 KiB in the first second after the heal. A region that was active has never fetched, so all its followers were unmeasured,
+which counted as slow. And a branch's credit, which busy loops make negative, was divided into four chunks. Every part of the shard loops cost 1.5 to 2 times what it did in 0.3.0.
+
+A follower now asks for at least 128 KiB, unless that would take over 200 ms at the rate of its fastest recent payload. A small credit delays chunks, and no longer shrinks them.
+
+Each cell is one verified run with seed 51, on 8 vCPUs beside three other storms. The 0.4.0 builds printed a line for each chunk. Compare only rows of one set.
+
+| Set | Case | Variant | Last group, s | Chunks | CPU-s, losing; surviving |
+|---|---|---|---|---|---|
+| 1 | `slow_node` | 0.3.0 | 12.2 | | 59; 47 |
+| | | A floor of 16 KiB, as before | 21.4 | 7,156 | 102; 74 |
+| | | 512 KiB | 14.7 | 2,852 | 78; 61 |
+| | | 512 KiB, and an overtaken payload leaves the window | 13.1, after a 1.6 s later command | 2,862 | 77; 62 |
+| 2 | `slow_node` | **128 KiB (chosen)** | 19.7 | 4,614 | 91; 72 |
+| | | A follower's queue of 75 ms in place of 25 | 18.4 | 4,077 | 89; 72 |
+| | | A fast payload proves twice the bytes that were in flight | 16.4 | 3,216 | 83; 71 |
+| | | `-XX:Tier3DelayOn=1` | 20.6 | 4,691 | 98; 78 |
+| 3 | `slower_node`, 600 MB | Chosen; 75 ms; overtaking; BBR in the region | 21.2; 20.0; 22.1; 23.4 | 2,781 to 3,821 | 71 to 76; 59 to 63 |
+| 4 | `slow_node_without_branches` | 0.3.0; 512 KiB; 75 ms; overtaking | 13.5; 15.1; 14.8; 15.3 | 2,851 to 3,903 | 45; 29 for 0.3.0, and about 60; 37 |
+| 5 | `slow_node` | 0.3.0; chosen | 14.5; 19.0 | 3,727 | 70; 45 and 90; 64 |
+| 6 | `slow_node_without_branches` | 0.3.0; chosen | 13.2; 14.2 | 3,647 | 45; 27 and 59; 36 |
+| 7 | `slower_node`, 600 MB | 0.3.0; chosen | 16.9; 21.4 | 3,190 | 55; 44 and 73; 57 |
+
+**The regression remains, at 1.1 to 1.3 times.** `slow_node` fills its 8 vCPUs, so its time is its CPU time. A floor of 512 KiB removes most of it, but `StandDownLatencyTest` then takes
+1,098 ms behind a FIFO queue of 40 Mb/s (with the doubled proof), and 865 to 937 ms with 256 KiB, for a limit of 750. One size serves two purposes: the log's unit and the follower's grant.
+**Fetching a payload in parts would separate them,** and was not built. The parts of one payload must be granted in sequence, or partial payloads could fill the memory limit.
+
+The wrong guess was that retransmission timeouts idle the slow node's network: neither BBR nor freeing the window of overtaken payloads gained anything.
+
+## Uncompressed chunks on a slow link
+
+`lone_database` sent up to 22% of its changes in place of 8, on starved machines. A codec with a backlog made the sender fill the link with uncompressed chunks, even where it still handled several
+times the link's rate. A codec above twice `link_rate` now gets every chunk. In `EncodedTransferTest`, at three times that rate, the link carries under 74 MB in place of 87 to 92.
+Whether that was the cause in the benchmark is an inference.

@@ -1,6 +1,6 @@
 # A storm waits for minutes behind a CPU-starved node
 
-**Open.** It costs time, and no data: both slow runs were verified. A model that wrote none of the code diagnosed it from the samples of
+**The stall is fixed;** see [Fix](#fix). It cost time, and no data: both slow runs were verified. A model that wrote none of the code diagnosed it from the samples of
 [the storms on 32 + 32 machines](../real-machines.md#answers), by reading, and in the simulator. Line numbers are those of 3c82a25d.
 
 The starved node did not receive its 2 GB twice. That was a catch-up, which ran beside two transfers that sent nothing at all.
@@ -51,45 +51,25 @@ No message is lost. These are simulated seconds from the end of the backlog unti
 
 In the slow cases, no acknowledgement arrives for 21 and 41 s. After a drop, the link carries 1.1 times the delta. No other test ran with these changes.
 
-With processes, which was not tried: run `custody bench storm` with `random` data and several deltas of over 48 MiB, below which no chunk is relayed.
+With processes, the stall itself was not reproduced. Run `custody bench storm` with `random` data and several deltas of over 48 MiB, below which no chunk is relayed.
 From the heal on, limit the CPU time of one losing node with a cgroup's `cpu.max`, so that commits pause for over 10 s while it stays in sync. Then remove the limit.
 The symptom is a constant `transferred_bytes` on idle nodes. A pause of the process does not serve, because the node leaves the in-sync sets after 2 s.
 
-## Proposed change
+## Fix
 
 **The receiver reports what it drops, and bounds what it accepts.** No sender should infer a deliberate drop from silence.
 
-- When it drops data chunks, `ChunkReceiver` adds an acknowledgement with `gap` to the last unlogged chunk's dependent actions. The last row above measures that, in six lines.
-  It needs no new message, and the sender rewinds only after the group commits again.
-- `ChunkCredit` should also carry the bytes that the transfer may keep uncommitted: its share of the `StagingBudget`, limited by its rate of commits. That replaces
-  `MAX_QUEUED_BYTES`, and keeps commit latencies, and so the stall timeout, short. It is not built or measured.
+- When it drops data chunks, `ChunkReceiver` ends their round, and acknowledges a gap with the next commit. The last row above measures that.
+- A relayed chunk is probed after 5 s at most, whatever the commit latency. That covers one that a disconnect loses.
+- [The commit credit](../commit-credit.md) replaces the fixed 56 MiB. That entry has the runs with processes.
+
+Two tests of `ChunkRelayTest` fail without the first two changes, in each of three seeds: `resendsDroppedChunksAsSoonAsCommitsResume` and `detectsALostRelayedChunkInBoundedTimeAfterSlowCommits`.
 
 | Alternative | Objection |
 |---|---|
 | Never drop | Each restart of a transfer adds a window to the heap (04683c5b) |
 | Probe after 2 s | A probe overtakes a relayed chunk on a slow path, which costs a rewind and suspends the entry node for 30 s |
-
-The measured change, which is not applied:
-
-```diff
-diff --git a/service/src/main/java/dev/custody/group/delta/ChunkReceiver.java b/service/src/main/java/dev/custody/group/delta/ChunkReceiver.java
-index 3f95d9a0b..94ac35644 100644
---- a/service/src/main/java/dev/custody/group/delta/ChunkReceiver.java
-+++ b/service/src/main/java/dev/custody/group/delta/ChunkReceiver.java
-@@ -117,6 +117,12 @@ final class ChunkReceiver {
-         sequencer.advanceTime(nowMillis);
-         if (nowMillis - lastStagingMillis > COMMIT_TIMEOUT_MILLIS) {
-             // They count as lost. Otherwise each new start would add a window of chunks while the group cannot commit.
-+            Arrival dropped = waitingArrivals.stream().filter(arrival -> arrival.chunk().endAddress() > arrival.chunk().startAddress()).reduce((_, next) -> next).orElse(null);
-+            UnloggedChunk last = dropped == null ? null : findLastUnloggedChunk(dropped.chunk().delta());
-+            if (dropped != null && last != null) {
-+                var offer = new Arrival(dropped.peerNode(), dropped.chunk().withoutPayload());
-+                last.dependentActions.add(() -> acknowledgeAfterCommit(offer, last.arrival.chunk().endAddress(), true));
-+            }
-             waitingArrivals.clear();
-         }
-         waitMeter.recordState(WaitReason.STAGING_BUDGET, waitingArrivals.size());
-```
+| Probe through the entry node | A broken relay loses the probe too, so the direct one would still be needed |
 
 ## Other findings
 
@@ -99,6 +79,7 @@ These rest on reading and the logs. Their cost was not isolated.
   `LoadBalancer.java:102` compares a gain only with the mean load, and a node that stores slowly looks empty. Optional moves should wait while a resync runs, or need an absolute gain.
 - **"Check the MTU" misleads here.** `Connection.java:99` allows a connection with clients' data 3 s for an answer, while node heartbeats come from another thread. A starved shard meets both conditions.
 - **The catch-up ran at about 20 MB/s for each source,** for one group as for two, into a node that had taken 55. The send credit of `IntakeCredit` is the only limit that a source's shards share.
+  By reading, that window grows only to 25 ms of the rate, or a quarter of the idle latency, and below two entries it sends a pair and waits for both. A starved node that answers after 100 ms thus gets 2 MiB in that time. This is not fixed.
   The groups had two standby copies meanwhile. The node's backup copies waited too, because `BranchBudget` counts a catch-up's chunks as a resync.
 
 ## Wrong guesses
