@@ -107,3 +107,20 @@ The wrong guess was that retransmission timeouts idle the slow node's network: n
 `lone_database` sent up to 22% of its changes in place of 8, on starved machines. A codec with a backlog made the sender fill the link with uncompressed chunks, even where it still handled several
 times the link's rate. A codec above twice `link_rate` now gets every chunk. In `EncodedTransferTest`, at three times that rate, the link carries under 74 MB in place of 87 to 92.
 Whether that was the cause in the benchmark is an inference.
+
+## The mean on 32 + 32 machines
+
+Before the floor, two storms had a mean of 6.0 and 6.8 s, and two of 0.3.0 on the same machines 3.8 and 3.4. **Most of the difference precedes the first stand-down.**
+
+| Seconds from the command | 0.3.0 | 0.4.0 |
+|---|---|---|
+| The submission arrives | 0.05, in the run that has a log | 0.03, 0.08 |
+| The last query that shows no protected group | 1.3, 0.9 | 2.5, 2.6 |
+| The first answer that shows one | 1.7, 1.3 | 3.1, 3.4 |
+| The median group, after that answer | 0.5, 0.8 | 1.1, 1.4 |
+
+In the run with monitors, each losing node received 111 to 120 MB/s for the first 2 s, which is the whole link, and used 2.3 to 2.6 of its 3.3 available cores. By reading, nothing pauses the survivors' branches until the
+surviving region sees a stand-down. The job's selection, which waits for the slowest of 600 groups, its ZooKeeper writes and its term queries all run beside them. Those steps are the same in 0.3.0, whose monitors were not available.
+Why they are slower now is thus not shown; more CPU time for each byte of a branch is the likely cause.
+
+The lever is to withhold the branches' credit on a losing node from the job's selection on. It would idle the link for about 1 s, which can delay the last group. It was not built, because only those machines can show the balance.
