@@ -21,11 +21,17 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * snapshot it refuses its log, so a power loss could take the database of every member at once.
  */
 class DurableSnapLog extends FileTxnSnapLog {
+    private static final long PADDING_BYTES = 1 << 20;
+
     /** Covers the log's next padding, which ZooKeeper adds inside an append. */
-    private static final long ALLOCATED_EXTRA_BYTES = 2 << 20;
+    private static final long ALLOCATED_EXTRA_BYTES = 2 * PADDING_BYTES;
 
     /** Below this free space, the node's store needs what is left. */
     private static final long MIN_FREE_BYTES_FOR_EXTRA = 16 << 20;
+
+    static {
+        FileTxnLog.setPreallocSize(PADDING_BYTES);
+    }
 
     private final Consumer<Throwable> fatalHandler;
     private final FileVolume logVolume;

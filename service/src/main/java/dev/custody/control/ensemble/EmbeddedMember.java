@@ -40,8 +40,7 @@ public final class EmbeddedMember implements Closeable {
                         "zookeeper.nio.numWorkerThreads", "2",
                         "zookeeper.commitProcessor.numWorkerThreads", "2",
                         // A leader would otherwise send followers old log files, which no replay has verified.
-                        "zookeeper.snapshotSizeFactor", "-1",
-                        "zookeeper.preAllocSize", "1024")
+                        "zookeeper.snapshotSizeFactor", "-1")
                 .forEach(System::setProperty);
         System.setProperty("zookeeper.maxCnxns", Integer.toString(DescriptorBudget.MAX_ZOOKEEPER_CLIENT_COUNT));
         QuorumPeerConfig.setStandaloneEnabled(false);

@@ -33,8 +33,6 @@ class FullVolumeSnapLogTest {
 
     @BeforeEach
     void openLog(@TempDir Path directory) throws Exception {
-        // Applies the node's settings of ZooKeeper.
-        Class.forName(EmbeddedMember.class.getName());
         tmpfs = Tmpfs.mountVolume(directory, 80 << 20, 2048);
         log = new DurableSnapLog(Files.createDirectory(directory.resolve("zookeeper")), fatalFailures::add);
         appendTransaction(1);
