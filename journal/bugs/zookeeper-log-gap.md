@@ -9,3 +9,10 @@
   no longer sends old log files, and a failed sync halts the node.
 - **Cost.** A follower that is more than 500 transactions behind gets a snapshot. Two damaged members of three need `region recover`.
 - **Tests.** `MemberDirectoryTest` and `DurableSnapLogTest.reportsFailedSyncAsFatal`.
+
+## A digest mismatch after a snapshot is transient
+
+In an overloaded region of 160 nodes, all four members that resynchronized without a restart logged `First digest mismatch`, and kept serving.
+That looked like a diverged database. The leader sends its tree while transactions commit, and omits the zxid at which it ended, so the
+receiver compares digests while it applies those transactions again. `SnapshotUnderLoadTest` produced the message in 3 of 8 snapshots. Every znode's
+content and metadata then equalled the leader's, as they did after 15 more snapshots. Forcing a new copy on a mismatch would repeat for as long as the load lasts.

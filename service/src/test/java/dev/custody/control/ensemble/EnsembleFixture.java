@@ -50,7 +50,7 @@ abstract class EnsembleFixture {
     }
 
     /** Opening a session is a commit, so the member has applied all earlier ones. */
-    private CuratorFramework connectClient(String member) {
+    CuratorFramework connectClient(String member) {
         CuratorFramework client = CuratorFrameworkFactory.builder()
                 .connectString(new MemberSelector(ensemble.getEnsemble(), member).formatConnectString())
                 .ensembleTracker(false)
