@@ -130,6 +130,7 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Checking restores, drills and failovers](operations-check.md)
 - [Figures of release 0.1.0](performance-0.1.0.md)
 - [How the figures of 0.2.0 were taken](performance-0.2.0.md)
+- [Figures of 0.2.0, 0.3.0 and early builds of 0.4.0](performance-before-0.4.0.md)
 - [Power loss on real machines](power-loss.md)
 - [Checking the promises about late writes, releases and request IDs](promise-check.md)
 - [Runs on real machines](real-machines.md)
