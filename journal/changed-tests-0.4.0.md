@@ -179,3 +179,19 @@ A model that did not write the change read it, and did not run it.
 |---|---|---|
 | The console's `backup.test.js` | It reloads the page before its check | As strict. It does not check that an open tab refreshes by itself |
 | `ResyncPriorityIT` | None | It failed once on an overloaded machine and passed afterwards. [The likely cause](link-scheduler.md#resyncpriorityit) is the data in flight in the previous order |
+
+## Sixth review: fd538111 to 6e53a373
+
+A model read every change to an existing test in this range, and ran none of them. It wrote only added cases, in `OrderedRecoveryTest`, `OidcTokensTest` and `RequestLimitsTest`.
+No seed changed and no planted bug was removed. `SlowNodeResyncTest` failed after 1e20f4a2, and 603fb7cd fixed the system without changing it.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `FaultInjector`, `DiskSet`, `Operator` and `Deployment` (803b7076) | A recovery that accepts a loss is followed by `attachment clear`, and a write may get `STALE_CLIENTS` until that is done | As strict. The product promises that refusal. It is excused only for a write that was sent between the recovery and the clear, in that group and region, and each run must now complete the clear |
+| `SimulationTest.completesEveryOperationInSomeSeed` (803b7076) | Each operation must complete in 5 of the scenario's 150 seeds or, failing that, in 10 of 300, after 1 of 30 | As strict: the same rate, and one lucky seed no longer suffices. The second batch adds to the first, and its seeds are checked too. With `simulator.seedCount` below 59 it requires nothing |
+| `QuiesceIT` (60280a85) | Two servers on one host, and the kill also deletes their directory | Stricter. Each server's exact sequence of freezes and thaws is still compared |
+| `DeploymentStormIT` (76c1708f) | The groups take recovery points, and the kills come 7 s later | As strict. The kills still precede the heal, and the points are verified too |
+| `FullVolumeSnapLogTest` (384f4050) | It no longer loads `EmbeddedMember` | As strict. The class under test now sets the same padding of 1 MiB |
+| `StormModel`, `DeltaTransferTest`, `EncodedTransferTest`, `PlacementSimulation` | They model the commit credit and the growth meter | As strict. No limit changed, and the fake receivers grant the former fixed 56 MiB. A placement run also waits for the growth to settle |
+| `CommitCreditTest` (603fb7cd) | New expected values | No fault test: it is one day old, and follows its formula |
+| 20 planted bugs | Ported to the action classes, or given the test that catches them | Their `Test` lines were read, and the patches were not run |
