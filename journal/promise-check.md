@@ -159,3 +159,73 @@ The 14 reproductions of 0.1.0's faults of data, answers and halts all passed on 
 
 The missing run, `--operations --groups 16 --seed 80731`, was then made on the service code of 25e18b3c by one of its authors. It
 passed, with 108,770 acknowledged writes.
+
+## The check of 0.4.0
+
+A model-run tester who had written none of the service or the checker listed the promises again. The checker names the 34 of
+[Guarantees](../docs/concepts/guarantees.md). Two programs outside the repository check the rest on real processes:
+
+- The **model fuzzer** keeps an exact model of every sector and backup through random custody operations. It now also repeats splits of 56 to 64 MiB whose blocks are
+  similar, repeated or random, sends dry runs that must change nothing, and runs under the 19 kinds of fault below.
+- The **server checker** is new. Managed servers in chains of three groups append records, and log each start, answer, freeze and stop. An operator fails
+  them over, splits, resyncs and restores them. Drills read the standby of two further groups every 2 s, also while the link carries 600 kbit/s.
+  A corrupted copy of a passing record failed 14 of its 18 checks; the other four were not targeted.
+
+| Promise | History checker | Other check from outside |
+|---|---|---|
+| No acknowledged write is lost; backups are exact and labelled; epochs are unique; a resync never guesses, and acts once | Default run | Both programs |
+| Restores, drills, failovers, removals and second copies | `--operations` | Model fuzzer |
+| The RPO holds except during a suspension, which the status names | `--audit-rpo`, `--strict-rpo`. It excuses by the injected fault, not by the status | Server checker: it excuses only by the status, and a suspension needs a cut |
+| Stale writers and handovers | Default run, `--operations` | |
+| Repair, and returning nodes | `wipe`, `rollback`, `interrupted_repair`, `late_return` | Model fuzzer, with damaged blocks and full volumes, and `group verify` |
+| Recovery points and holds | `--recovery-points` | Server checker, for content and copies |
+| The witness and `hold` | `--witness` | An earlier witness fuzzer, with one-way cuts |
+| Encodings, references and followers that decode | `--disk-size` | Model fuzzer, with slow and damaged followers |
+| Start and stop order, readiness and hooks; one instance for each disk; servers stop only on a command | No | Server checker |
+| A quiesced point holds frozen servers, and every freeze ends | No | Server checker |
+| A dry run changes nothing | No | Model fuzzer |
+
+The faults are kills, pauses, pauses for nine tenths of the time, kills of a region; empty, old, damaged, full and slow disks, and interrupted repairs; a node's
+inbound or outbound cut, packet loss, connection resets and a slow network; and a link that is cut, flaps, is slow or accepts connections in one direction.
+
+### Finds
+
+No run lost a write or returned wrong data. The server checker found three faults, none of which the history checker could see, because it has no managed servers:
+
+| Find | Trigger |
+|---|---|
+| [Two servers of a group were never quiesced](bugs/servers-of-one-host-were-not-quiesced.md) | Default hosts |
+| A server stayed frozen (the same entry) | Its host is killed and wiped during a freeze |
+| [A running server was never ready again](bugs/adopted-server-never-ready-after-wipe.md) | Its host returns with an empty disk |
+
+One documented cost remains. A failover moves a dependant first, so if its dependency is then refused, its servers wait 5 minutes although the job knows
+of the refusal. One had waited 6 min 50 s when the run ended, probably because a new primary restarted that time. Repeating the command for the dependency ends the wait.
+
+### Runs before the last fixes
+
+Each ran once, on 32 shared cores at load averages up to 183. The two programs' nodes had only the quick JIT compiler. Faults include link cuts.
+
+| Commit | Checker | Seconds | Acknowledged writes | Faults | Violations |
+|---|---|---|---|---|---|
+| fd538111c | `--operations --recovery-points --groups 6 --faults rollback,interrupted_repair,pair_cut` | 277 | 66,034 | 21 | 0 |
+| fd538111c | `--witness --groups 4 --faults pause,wipe` | 219 | 53,061 | 10 | 0 |
+| fd538111c | `--audit-rpo --groups 4 --faults wrong_mtu,unlink,slow_disk,isolate` | 282 | 8,193 | 8 | 0 |
+| fd538111c | Server checker | 569 | 34,854 | 16 | The finds above. It also timed out on that wait, and so misjudged six servers' stops |
+| fd538111c | Model fuzzer, 79 resyncs | 442 | 2,119 (1.6 GiB) | 35 | 0 |
+| Shortly before 60280a852 | Model fuzzer, 47 resyncs | 429 | 1,597 (1.6 GiB) | 29 | 0 |
+| 60280a852 | `--operations --groups 5 --faults kill,region_kill,unlink` | 216 | 43,321 | 7 | 0 |
+| 60280a852 | Server checker | 457 | 41,325 | 25 | 0 |
+| 60280a852 | Model fuzzer, 57 resyncs | 466 | 1,805 (1.9 GiB) | 32 | 0 |
+
+Three further runs recorded nothing usable: a mistake in a fault's script, an outdated build, and groups that were applied before the nodes had published their driver.
+
+### Not checked here
+
+| Promise | Why |
+|---|---|
+| Nothing is lost in a power failure | The volumes were in memory. The simulator covers it |
+| Clock rates and steps; thinning under a shortage; expiry after 24 hours | Only the simulator has them |
+| Every replica of a backup is identical | `group verify` compares only the standby's snapshot, and a backup is read from the primary of the moment |
+| Drains, the balancer, `late_return`, `failing_disk`, `group recover` and `region recover` | The regions had three nodes, and lost none for good |
+| Live migration of a managed machine; tokens and certificates; the console | They have their own tests |
+| The brief's sizes, and an RPO of 60 s | Groups had at most 64 MiB, and RPOs of 6 to 8 s |
