@@ -26,7 +26,7 @@ final class WireSchemaTest {
         assertThatNoException().isThrownBy(() -> new WireCodec(NodeMessages.TYPES));
     }
 
-    @ParameterizedTest(allowZeroInvocations = true)
+    @ParameterizedTest
     @MethodSource("listGoldenFiles")
     void keepsEveryReleasedField(Path goldenFile) throws IOException {
         List<String> missingFields = qualifyLines(Files.readAllLines(goldenFile));

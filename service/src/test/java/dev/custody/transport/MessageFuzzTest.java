@@ -78,7 +78,7 @@ final class MessageFuzzTest {
     }
 
     /** A field that was added since must be optional, and is not sent while it has its default value. */
-    @ParameterizedTest(allowZeroInvocations = true)
+    @ParameterizedTest
     @MethodSource("listGoldenFiles")
     void decodesReleasedMessagesAndEncodesThemUnchanged(Path goldenFile) throws IOException {
         assertThat(Files.readAllLines(goldenFile))
