@@ -22,6 +22,7 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Starting groups in order](start-order.md)
 - [The witness](witness.md)
 - [Workflows that finish without their client](workflows-in-jobs.md)
+- [One class for each job action](job-actions.md)
 
 ## Backups
 
@@ -78,6 +79,8 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [The link coordinator at 100 Gb/s](coordinator-load.md)
 - [Replicas that decode for themselves](encoded-payloads.md)
 - [Payloads before references, under the receiver's credit](payloads-before-references.md)
+- [Credit that follows the standby's commits](commit-credit.md)
+- [From a heal until both regions show the split](split-detection.md)
 
 ## Replication and placement
 
