@@ -156,3 +156,4 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Latency by group, capacity and the dashboard](on-call-view.md)
 - [Single sign-on](single-sign-on.md)
 - [Verifying a fleet](verifying-a-fleet.md)
+- [Testing the features of 0.4.0 that no tester had run](feature-check-0.4.0.md)
