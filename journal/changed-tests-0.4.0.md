@@ -195,3 +195,15 @@ No seed changed and no planted bug was removed. `SlowNodeResyncTest` failed afte
 | `StormModel`, `DeltaTransferTest`, `EncodedTransferTest`, `PlacementSimulation` | They model the commit credit and the growth meter | As strict. No limit changed, and the fake receivers grant the former fixed 56 MiB. A placement run also waits for the growth to settle |
 | `CommitCreditTest` (603fb7cd) | New expected values | No fault test: it is one day old, and follows its formula |
 | 20 planted bugs | Ported to the action classes, or given the test that catches them | Their `Test` lines were read, and the patches were not run |
+
+## Adapted reproduction scripts and planted bugs
+
+A model that wrote none of the fixes adapted these. Each adapted script holds on 0.4.0, and fails on 0.2.0 with the original symptom. No final check changed, except in the last script.
+
+| Script or planted bug | Why its set-up or test no longer works | Change |
+|---|---|---|
+| `delete_erases_unconfirmed_backups`, `plan_omits_silent_split_groups` | A group still answers queries after two of its replicas have failed | Seven nodes, and all three replicas of one group fail |
+| `second_split_keeps_first_branch`, `restore_picks_stale_region`, `returning_node_keeps_abandoned_log`, `old_member_overwrites_replacement_region` | Their clients close without `DISC`, and so count as stale | One `attachment clear` |
+| `fenced_guest_disconnects_tools` | A write to a disk that a server owns now gets `ESHUTDOWN` | The tool only reads, which detects the closed connection |
+| `changes-added-below-undo-runs`, `shared-base-folded` | No seed of `IncrementalCopyTest` catches them | `ExtendedReplicaTest` checks the two rules directly. It shows no wrong content, only the broken rule |
+| `skipped-bulk-fsync`, `restore-backup-compared-with-standby`, `chunk-staged-across-gap` | No promise of `SimulationTest` fails | They name directed tests. The patches are unchanged |
