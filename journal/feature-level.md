@@ -36,4 +36,4 @@ The peer's level may be outdated, which is safe because it was once stored there
 - The registration's two new fields are themselves unknown to 0.3.0, whose nodes decode every registration. One node of 0.4.0
   that started too early would halt the rest of its region, so it now waits until no node without a level has a session.
 
-No feature is gated yet: all of 0.4.0 is level 1. A rolling upgrade between two real builds has not been run.
+No feature is gated yet: all of 0.4.0 is level 1. [A rolling upgrade](upgrade-check-0.4.0.md) has been run only to a build that differs in its numbers.
