@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.Protection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,16 +53,25 @@ final class StandbyReserveTest {
 
     @Test
     void trimDoesNotAdmitMoreDataThanTheReserveCanTake() {
-        List<Long> allocatedBytes = listAllocatedBytes();
+        List<Long> minBytes = measureMinAllocatedBytes();
 
         startHeldWrite(0, MIRRORED_BYTES, null);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
 
-        checkStandbyStoresNothingMore(allocatedBytes);
+        assertThat(measureMinAllocatedBytes()).isEqualTo(minBytes);
     }
 
-    private void checkStandbyStoresNothingMore(List<Long> allocatedBytes) {
-        pair.scheduler.runFor(Duration.ofMinutes(1));
-        assertThat(listAllocatedBytes()).isEqualTo(allocatedBytes);
+    /** A full follower creates and deletes a log of one page every 2 s, so a single sample depends on that phase. */
+    private List<Long> measureMinAllocatedBytes() {
+        List<Long> minBytes = new ArrayList<>(listAllocatedBytes());
+        for (int sampleIndex = 0; sampleIndex < 40; sampleIndex++) {
+            pair.scheduler.runFor(Duration.ofMillis(100));
+            List<Long> sample = listAllocatedBytes();
+            for (int nodeIndex = 0; nodeIndex < sample.size(); nodeIndex++) {
+                minBytes.set(nodeIndex, Math.min(minBytes.get(nodeIndex), sample.get(nodeIndex)));
+            }
+        }
+        return minBytes;
     }
 
     /** The write is logged, and its acknowledgement waits for the mirror. */
