@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.group.rpc.GroupReply.Status;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,34 @@ class ReleaseTest {
         assertThat(pair.north.awaitDetail(GROUP_NAME).history())
                 .extracting(HistoryEvent::action)
                 .containsExactly("create", "release");
+    }
+
+    /** The dry run's own query brings the first report of the stand-down, so the flag is still committed. */
+    @Test
+    void dryRunSeesStandDownThatCutHasHidden() {
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, Status::splitBrainRisk);
+        pair.north.operator().submitJob(JobAction.RESYNC, false, pair.north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runUntil(
+                "north stands down",
+                () -> pair.north.awaitStatus(GROUP_NAME).state() == CustodyState.STANDBY,
+                Duration.ofMinutes(1));
+        pair.cutLink();
+        Status status = pair.south.awaitStatus(GROUP_NAME);
+        assertThat(status.protection()).isEqualTo(Protection.SPLIT);
+        var attempt = new GroupRequest.Attempt(
+                "dry-run", 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", true);
+        pair.listFollowers(pair.south)
+                .forEach(node -> node.getProcess().loop().setFixedBackgroundDelay(Duration.ofMillis(300)));
+        pair.link.healPartitions();
+
+        CommandResult result = pair.south
+                .awaitReply(GROUP_NAME, new GroupRequest.Release(attempt))
+                .result();
+
+        assertThat(result.outcome()).as(result.message()).isEqualTo(Outcome.DONE);
     }
 
     @Test

@@ -46,14 +46,19 @@ final class ReleaseCompletion {
                 return;
             }
             // A release needs no peer, and learns only afterwards whether the final snapshot arrives.
-            completion.mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
-                CommandResult failure = completion.predictFailure(report);
-                if (failure != null) {
-                    run.closeAttempt(failure);
-                } else if (run.isAllowed()) {
-                    release(run);
-                }
-            });
+            // The prediction reads the committed state, so it waits for the entry that records the report.
+            completion.mirror.readFreshReport(
+                    GroupMirror.PEER_CHECK_TIMEOUT,
+                    report -> run.context().publish(() -> finishDryRun(run, report)));
+        }
+
+        private void finishDryRun(AttemptRun run, @Nullable PeerReport report) {
+            CommandResult failure = completion.predictFailure(report);
+            if (failure != null) {
+                run.closeAttempt(failure);
+            } else if (run.isAllowed()) {
+                release(run);
+            }
         }
 
         private void release(AttemptRun run) {
