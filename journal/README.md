@@ -157,3 +157,4 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Single sign-on](single-sign-on.md)
 - [Verifying a fleet](verifying-a-fleet.md)
 - [Testing the features of 0.4.0 that no tester had run](feature-check-0.4.0.md)
+- [Upgrading to 0.4.0 under load, and rolling on from it](upgrade-check-0.4.0.md)
