@@ -48,8 +48,7 @@ final class ReleaseCompletion {
             // A release needs no peer, and learns only afterwards whether the final snapshot arrives.
             // The prediction reads the committed state, so it waits for the entry that records the report.
             completion.mirror.readFreshReport(
-                    GroupMirror.PEER_CHECK_TIMEOUT,
-                    report -> run.context().publish(() -> finishDryRun(run, report)));
+                    GroupMirror.PEER_CHECK_TIMEOUT, report -> run.context().publish(() -> finishDryRun(run, report)));
         }
 
         private void finishDryRun(AttemptRun run, @Nullable PeerReport report) {
