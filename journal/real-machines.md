@@ -279,3 +279,67 @@ A script sampled each machine's CPU, network, disk and threads every second. All
 3. Is a destroyed node rebuilt three times as fast among 32 machines as among 8? On one machine all nodes share a disk.
 4. Do credits, repair, recovery points and the resync work together among 64 + 64 unequal nodes, while in each region one machine is destroyed and one loses power?
    The script is first rehearsed on 5 + 5 small machines, because a power loss cannot be rehearsed on one.
+
+docs/reference/performance.md has the resulting figures. All runs together took 530 core-hours. Question 3 was **not run**, for lack of time.
+
+### The growth target
+
+The guess was that idle nodes are cheap, so that ten could share a machine. It took three attempts.
+
+| Nodes on a machine; vCPUs a node | Build | Result |
+|---|---|---|
+| 10; 0.8 | fd538111 | The regions had not finished starting after 4 minutes, with no groups. Nodes had up to 11,000 sockets and 1.9 GB, and ZooKeeper lost its quorum |
+| 5; 0.8 | With the dial changes below | All were up after about a minute. `group apply` of 10,000 groups then overloaded both regions, which had not recovered after 5 minutes |
+| 2 or 3; 1.6 | 72043726 | It worked. The apply took 60 s, and the regions were quiet 60 s later |
+
+**The first attempt was a dial storm.** Each node has about 1,400 dialers. Each started an attempt every 500 ms, with a timeout of 5 s, and each attempt had a TLS engine. One machine had made 3.1 million attempts,
+and had 90,000 sockets in `SYN_SENT`. Its tunnel, which ten nodes shared, was saturated and lost packets, so machines of their own would have suffered less. But any cut has the same overlap, and
+at the heal every pending attempt connected and ran a handshake.
+
+| Change (891f1888) | Reason |
+|---|---|
+| The TLS engine is created once TCP is established | A cut allocates none |
+| An attempt that connects closes those that have not | One handshake for each connection |
+| The dial interval grows with the node count: 500 ms up to 47 nodes, 1 s at 64, 2.5 s at 160 | A shard starts about 64 attempts a second at most |
+| Not built: a budget of concurrent attempts for each shard | Dead nodes would hold its slots, and a heal would need several rounds |
+
+The changes were not measured separately, and the second attempt also halved the nodes on each tunnel, so **their gain is not isolated**. A node that was starting then had 2,500 sockets and 0.4 GB.
+The first version logged a warning when a read failed before the connect, because such a channel had no handler.
+
+**The second attempt's overload sustained itself.** In six minutes the nodes closed 20,000 connections as stalled, and each needed new handshakes. `OutageMonitor` also probes every reachable peer node
+twice a second from each shard that has a group without contact, which is a calculated 1,280 messages a second. Nodes sent about 10,000 packets a second, against 4,500 when idle. Neither loop was changed.
+The third attempt showed the same symptoms during the apply, with 1,900 such disconnections, and recovered. Four ZooKeeper members of the second attempt logged a digest mismatch after they had synchronized with their leader;
+ef079f66 tests that such a snapshot converges.
+
+**The leader's failure misses its target by four to six times.** In one JVM all caches had been current after 2.0 to 3.5 s. Here all clients had reconnected after about 3 s, but the dead node's groups
+had new primaries only after 12 and 14 s. In the second kill, one member's machine sent about 0.9 GB in 16 s, and the two other members' machines 0.1 GB each. We infer that most clients reconnect to one member, and that
+reloading every placement from it is limited by its network, which one JVM could not show. [Reading only the changed placements](placement-catalog.md#reloading-after-an-election) was rejected for saving at most 0.7 s. That was wrong.
+The measurement requests a new group right after the kill, and polls every node's `custody_region_groups`, so it includes the creation and is an upper bound. The first node knew the group after 16.8 and 3.4 s.
+
+### 32 + 32 machines
+
+In time order: d8df8390, 0.3.0, 2a47d6b2, 0.3.0, and PostgreSQL on 6dd64151. All precede the larger chunks of 603fb7cd. No machine lost more than 1.1 cores in a 4 s test before the runs, so none was replaced; in the storms several lost 2 or more.
+
+- **The stall is gone.** The last group took 39 and 36 s, where it had taken 65 and 125, with machines as starved as then. The first run's logs have no replica move. Its busiest replica received 210 to 290 MB/s for most of the storm.
+- **The mean is 2.8 s worse than 0.3.0's, and so is the stand-down.** Branches flow 1.5 s after the heal, and continue at over 100 MB/s a node through the stand-down, while the losing nodes have 2.3 to 3.0 cores busy and 0.7 stolen.
+  [chunk-size-collapse.md](chunk-size-collapse.md) has the analysis. A patch that holds branches after a heal was ready, but there was no time to run it.
+- From the second run of 0.4.0 on, the benchmark detects the split with three fewer queries, so its 3.4 and 2.6 s cannot be compared with the 7.6 s of the first, or with 0.3.0.
+- PostgreSQL data took 29 s, against 26 s before. The link carried 5.8 GB for 20 GB of changes, and no node received more than 2.3 GB, so neither is the limit. The limit of the largest groups was not found.
+- The range of the remaining time held in 42 of the 44 samples that had one, against 25 of 134 before. Its ends differed by a factor of about 4.
+- A mistake cost 7 minutes: the benchmark of 0.4.0 refuses a deployment of 0.3.0, and the script waited for phases that had failed. 0.3.0's own benchmark was used instead, and its verification was left out.
+
+### The incident on 64 + 64 machines
+
+The build was 72043726. The benchmark gained `--recovery-point-interval`, with which it also verifies one point of each group. The rehearsal on 5 + 5 machines passed, with 1,650 disks and 100 points.
+
+**The rehearsal missed a mistake in the script.** In `A && B || C`, B returned an error for a missing kernel setting, so the two nodes that were to lose power kept their data on a volume that the fault does not affect.
+They were only killed. `node list` showed it, because their volumes were as large as the others'. The run was repeated with the script corrected. Both runs were verified, and both are published.
+
+- In the second run those two nodes had volumes of 8 GiB, and the others of 53. The controller completed 1,269 copies during the run, against 21 in the first, and left them 57 and 44 replicas, where the others had about 190.
+  One of them became too full for some of its replicas. So the power loss hit fewer groups than a normal node has, and the run also had a full node and rebuilds beside the resync.
+- The link was cut for the audit 17 s after the last protection in the first run, which weakens that audit, and 4.4 s after it in the second. The oldest write that a standby then lacked was 4.2 s old.
+- The slowest write took 25 s in both runs, and was sent at about the time of the first fault. Most other slow ones took just over the 20 s for which a server waits on the destroyed gateway. The further 5 s were not explained.
+  In the second run a losing server saw its fence only after 27 s, presumably for the same reason; the last acknowledged write of a losing side was sent at 7.2 s.
+- In the first run, copies of recovery points were refused about 250 times with `NO_SPACE`, although the nodes that were looked at had about 17 GiB free. The cause, and whether all were copied later, were not examined.
+- Servers' p99 was 1 s between the heal and the command, before any fault, against 37 ms before the cut.
+- The destroyed nodes' replicas were not rebuilt, because the runs ended within `repair_delay`.
