@@ -320,7 +320,7 @@ The measurement requests a new group right after the kill, and polls every node'
 
 In time order: d8df8390, 0.3.0, 2a47d6b2, 0.3.0, and PostgreSQL on 6dd64151. All precede the larger chunks of 603fb7cd. No machine lost more than 1.1 cores in a 4 s test before the runs, so none was replaced; in the storms several lost 2 or more.
 
-- **The stall is gone.** The last group took 39 and 36 s, where it had taken 65 and 125, with machines as starved as then. The first run's logs have no replica move. Its busiest replica received 210 to 290 MB/s for most of the storm.
+- **The stall is gone.** The last group took 39 and 36 s, where it had taken 65 and 125, with machines as starved as then. The first run's logs have two lines about copied or moved replicas, where earlier storms had hundreds of copies. Its busiest replica received 210 to 290 MB/s for most of the storm.
 - **The mean is 2.8 s worse than 0.3.0's, and so is the stand-down.** Branches flow 1.5 s after the heal, and continue at over 100 MB/s a node through the stand-down, while the losing nodes have 2.3 to 3.0 cores busy and 0.7 stolen.
   [chunk-size-collapse.md](chunk-size-collapse.md) has the analysis. A patch that holds branches after a heal was ready, but there was no time to run it.
 - From the second run of 0.4.0 on, the benchmark detects the split with three fewer queries, so its 3.4 and 2.6 s cannot be compared with the 7.6 s of the first, or with 0.3.0.
