@@ -194,6 +194,7 @@ No seed changed and no planted bug was removed. `SlowNodeResyncTest` failed afte
 | `FullVolumeSnapLogTest` (384f4050) | It no longer loads `EmbeddedMember` | As strict. The class under test now sets the same padding of 1 MiB |
 | `StormModel`, `DeltaTransferTest`, `EncodedTransferTest`, `PlacementSimulation` | They model the commit credit and the growth meter | As strict. No limit changed, and the fake receivers grant the former fixed 56 MiB. A placement run also waits for the growth to settle |
 | `CommitCreditTest` (603fb7cd) | New expected values | No fault test: it is one day old, and follows its formula |
+| `StandbyReserveTest` (5b06ab86, reviewed afterwards) | It compares each node's smallest size over 4 s, because a log of one page comes and goes every 2 s | As strict. The comparison is still exact, and any block that stays raises the minimum |
 | 20 planted bugs | Ported to the action classes, or given the test that catches them | Their `Test` lines were read, and the patches were not run |
 
 ## Adapted reproduction scripts and planted bugs

@@ -313,7 +313,7 @@ ef079f66 tests that such a snapshot converges.
 
 **The leader's failure misses its target by four to six times.** In one JVM all caches had been current after 2.0 to 3.5 s. Here all clients had reconnected after about 3 s, but the dead node's groups
 had new primaries only after 12 and 14 s. In the second kill, one member's machine sent about 0.9 GB in 16 s, and the two other members' machines 0.1 GB each. We infer that most clients reconnect to one member, and that
-reloading every placement from it is limited by its network, which one JVM could not show. [Reading only the changed placements](placement-catalog.md#reloading-after-an-election) was rejected for saving at most 0.7 s. That was wrong.
+reloading every placement from it is limited by its network, which one JVM could not show. `RecoveryPort.findServingMember` fits that: it returns the first member that serves. [Reading only the changed placements](placement-catalog.md#reloading-after-an-election) was rejected for saving at most 0.7 s. That was wrong.
 The measurement requests a new group right after the kill, and polls every node's `custody_region_groups`, so it includes the creation and is an upper bound. The first node knew the group after 16.8 and 3.4 s.
 
 ### 32 + 32 machines
@@ -340,6 +340,6 @@ They were only killed. `node list` showed it, because their volumes were as larg
 - The link was cut for the audit 17 s after the last protection in the first run, which weakens that audit, and 4.4 s after it in the second. The oldest write that a standby then lacked was 4.2 s old.
 - The slowest write took 25 s in both runs, and was sent at about the time of the first fault. Most other slow ones took just over the 20 s for which a server waits on the destroyed gateway. The further 5 s were not explained.
   In the second run a losing server saw its fence only after 27 s, presumably for the same reason; the last acknowledged write of a losing side was sent at 7.2 s.
-- In the first run, copies of recovery points were refused about 250 times with `NO_SPACE`, although the nodes that were looked at had about 17 GiB free. The cause, and whether all were copied later, were not examined.
+- In the first run, copies of recovery points were refused about 250 times with `NO_SPACE`, although the nodes that were looked at had about 17 GiB free. That fits the rule for optional data, which needs three reserves (12 GiB) beyond the logs and the resyncs' reservations (calculated). Whether all were copied later was not examined.
 - Servers' p99 was 1 s between the heal and the command, before any fault, against 37 ms before the cut.
 - The destroyed nodes' replicas were not rebuilt, because the runs ended within `repair_delay`.
