@@ -67,3 +67,26 @@ One session on 32 vCPUs ran 0e67e2c2 with a limit of 110 s for each step, which 
 - `incident_cold`, `incident_warm`, `servers_10gbit` and the storm with `--cold-cache` did not finish. Whether they would have is unknown. The warm reference for the last, 1 GB of `postgres` on a disk at 2 Gb/s, took 3.8 s.
 - `lone_database` finished 10 of 20 runs, five at a time, which kept about 25 cores busy. The three worst (10.7, 15.1 and 21.9%) were among the first four to finish on the new machine.
   Probably the encoding budget takes starved JVMs for a slow codec. It was not examined.
+
+## The release's figures
+
+The sections above describe earlier builds. The performance page has these, each series on a new idle machine unless it says otherwise:
+
+| Rows | Build | Notes |
+|---|---|---|
+| Burst writes and the prototype | fd538111c | A start order of 4,000 groups took 29.6, 30.4 and 29.7 s there (target 25), before two fixes. It was not timed again. |
+| Sustained writes, cold reads | 82df22dc8 | Before the runs of 0.4.0, fio wrote 1,497, 1,637 and 1,606 MB/s, or 73, 96 and 89 thousand blocks a second, and read 87, 101 and 100 thousand. The fleet row failed on a wrong `--disk-size`. |
+| `baseline`, peers, storms, database files | ef079f669 | The runs took twice the planned time, so the series were cut at two pairs. The vCPUs waited 314 s for the host in the first run of `baseline`, and 1,306 and 167 s in the first pair with 0.3.0. |
+| Vitastor | 70221998b or shortly after | Shared machine. Random: 11.8 and 11.9 thousand a second at 88 and 61 µs, against 29.6 and 22.3 at 104 and 121 µs. Depth-1 median: 0.34 and 0.18 ms, against 3.1 and 3.9, where the load delays every hand-off. In a third pair Vitastor gave no result, and Custody had 17.1 at 160 µs. |
+
+Four results are worse than expected, and none was traced:
+
+- **A stand-down of 11.5 s** at 4 Gb/s with seed 72, with a mean group of 10.7 s, so nearly all groups waited. The host was not contended, and the run was verified. Its logs were not kept. The length suggests a timeout of 10 s.
+- **Cold reads have 0.33, 0.58 and 0.35 of 0.3.0's rate**, where [a quarter-size log](folding-from-the-log.md) had shown 2.4 times. The row runs directly after the disks are filled, and evicts the log too.
+  A guess: 0.4.0 is still folding what it deferred, and now reads that from a throttled disk. Its p99 was 7 to 15 ms, against 2 to 11. `--rows cold_random_read --repeat 6` would tell.
+- **Sustained sequential writes** had half of 0.3.0's rate in two pairs, and three times in the third. The device took 0.5 to 1.2 GB/s in both releases' runs, at about equal bytes per byte, so the host's throttling may decide the rate.
+- **The peers' workload took 2.4 s**, where 0.2.0 took 0.8 on another machine, with split mirroring and so a head start of 0.3 s.
+
+Depth 1 had 884, 872 and 889 writes a second at 1.57 to 1.68 ms of CPU, against 1,084, 1,116 and 1,125 at 1.10 to 1.19. The device also wrote more (7.0 to 8.6 bytes per byte, against 6.6 to 6.8), so the row
+may include background work from the pass before it. A profile on a loaded machine showed no extra message for a write. Its only new item above 1% was `SpaceMonitor`'s background measurement every 10 ms,
+with 3.5% at 290 writes a second. That extrapolates to about 1.5% at the idle machine's rate, which did not justify staler answers near a full disk, so nothing was changed.
