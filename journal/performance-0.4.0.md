@@ -83,7 +83,8 @@ Four results are worse than expected, and none was traced:
 
 - **A stand-down of 11.5 s** at 4 Gb/s with seed 72, with a mean group of 10.7 s, so nearly all groups waited. The host was not contended, and the run was verified. Its logs were not kept. The length suggests a timeout of 10 s.
 - **Cold reads have 0.33, 0.58 and 0.35 of 0.3.0's rate**, where [a quarter-size log](folding-from-the-log.md) had shown 2.4 times. The row runs directly after the disks are filled, and evicts the log too.
-  A guess: 0.4.0 is still folding what it deferred, and now reads that from a throttled disk. Its p99 was 7 to 15 ms, against 2 to 11. `--rows cold_random_read --repeat 6` would tell.
+  A guess: 0.4.0 is still folding what it deferred, and now reads that from a throttled disk. Its p99 was 7 to 15 ms, against 2 to 11. With `--sustained-disk-size 128MiB --warm-up 0s --runtime 4s --repeat 7`, which leaves nothing to fold, on a machine at a load average of 40 to 50,
+  0.4.0 read 37 to 63 thousand a second (median 54), and then 0.3.0 read 43 to 65 (median 52). So the fall did not repeat there, and neither did the gain, which was measured for one disk at depth 32.
 - **Sustained sequential writes** had half of 0.3.0's rate in two pairs, and three times in the third. The device took 0.5 to 1.2 GB/s in both releases' runs, at about equal bytes per byte, so the host's throttling may decide the rate.
 - **The peers' workload took 2.4 s**, where 0.2.0 took 0.8 on another machine, with split mirroring and so a head start of 0.3 s.
 
