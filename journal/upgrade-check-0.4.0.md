@@ -19,14 +19,14 @@ write, and compared a read with their own image after each write.
 
 The machine was shared, at a load of about 100, so the times are upper bounds.
 
-| | fd538111 |
-|---|---|
-| Acknowledged writes; wrong bytes | 42,458; 0 |
-| From a region's SIGKILL until its writes resumed, with the nodes started one after another | 19 and 22 s |
-| The unfinished job | Done, with no further command |
-| Longest wait of a client during the rolling upgrade, with its reconnection | 1.2 s |
-| Feature level | Rose in each region at its third node |
-| A node of 0.4.0 that started afterwards | Refused |
+| | fd538111 | d238def0 |
+|---|---|---|
+| Acknowledged writes; wrong bytes | 42,458; 0 | 36,404; 0 |
+| From a region's SIGKILL until its writes resumed, with the nodes started one after another | 19 and 22 s | 18 and 16 s |
+| The unfinished job | Done, with no further command | The same |
+| Longest wait of a client during the rolling upgrade, with its reconnection | 1.2 s | 1.1 s |
+| Feature level | Rose in each region at its third node | The same |
+| A node of 0.4.0 that started afterwards | Refused | The same |
 
 **Found.** That refusal was printed as an unexpected failure with a stack trace. It is now one line.
 
@@ -34,3 +34,15 @@ The machine was shared, at a load of about 100, so the times are upper bounds.
 two groups of 32 MiB, which is the documented upper bound: it adds the running delta and the next one.
 
 No feature is gated by a level yet, so this shows the handshake, the rise and the refusal, but no format that waits for its level.
+
+## The archive, and 2 cores
+
+The README's incident passed from the lab archive, outside a checkout. `./custody demo` passed twice from a fresh clone on 2 vCPUs, while other work saturated the remaining 30.
+
+On those 2 vCPUs, all 4,442 unit tests ran. One failed, because with a single fork an earlier test had fixed ZooKeeper's padding at 64 MiB; 384f4050 corrects that.
+Only 9 of the 68 classes of process tests ended there. Two cases of `ResyncReportsIT` failed, and both pass on 32 cores. Neither was changed, or run on 2 cores of an idle machine.
+
+| Case | Failure |
+|---|---|
+| `stuckGroupBlocksNoOther`, in both runs | Its 3,000 groups were not all mirrored within 4 minutes. The nodes kept closing connections as stalled, as [160 overloaded nodes](real-machines.md) did |
+| `keepsForkAndOlderBackupsThroughLongSplitAndSlowResync`, in one of two runs | An interrupted delta of 32 MiB took 44.3 MiB, where 44 are allowed |
