@@ -91,3 +91,7 @@ Four results are worse than expected, and none was traced:
 Depth 1 had 884, 872 and 889 writes a second at 1.57 to 1.68 ms of CPU, against 1,084, 1,116 and 1,125 at 1.10 to 1.19. The device also wrote more (7.0 to 8.6 bytes per byte, against 6.6 to 6.8), so the row
 may include background work from the pass before it. A profile on a loaded machine showed no extra message for a write. Its only new item above 1% was `SpaceMonitor`'s background measurement every 10 ms,
 with 3.5% at 290 writes a second. That extrapolates to about 1.5% at the idle machine's rate, which did not justify staler answers near a full disk, so nothing was changed.
+
+## The stand-down of 11.5 s did not recur
+
+The same storm (4 Gb/s, seed 72) ran three more times on d238def0, on a shared machine at a load of about 40. It stood down in 4.6, 3.0 and 3.9 s, and was verified each time.

@@ -40,7 +40,7 @@ No feature is gated by a level yet, so this shows the handshake, the rise and th
 The README's incident passed from the lab archive, outside a checkout. `./custody demo` passed twice from a fresh clone on 2 vCPUs, while other work saturated the remaining 30.
 
 On those 2 vCPUs, all 4,442 unit tests ran. One failed, because with a single fork an earlier test had fixed ZooKeeper's padding at 64 MiB; 384f4050 corrects that.
-Only 9 of the 68 classes of process tests ended there. Two cases of `ResyncReportsIT` failed, and both pass on 32 cores. Neither was changed, or run on 2 cores of an idle machine.
+Only 8 of the 68 classes of process tests ran to their end there. `FlappingLinkIT` was stopped after its first round had taken 683 s. Two cases of `ResyncReportsIT` failed, and both pass on 32 cores. Neither was changed, or run on 2 cores of an idle machine.
 
 | Case | Failure |
 |---|---|
