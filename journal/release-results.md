@@ -64,3 +64,7 @@ So the whole-system simulator's default seeds detect neither a missing sync of a
 These runs compiled only the patched files, and stopped at the first failing seed. The 70 that a seeded simulation catches were caught again on 462032b4.
 
 `run-planted-bugs.sh` resolved symbolic links, and so found no arguments for the nine checker patches that are links. It reported them as missed without running them.
+
+Of the 50 planted bugs for the history checker, 5 ran to the end on 2a47d6b2, and were caught. Two more, `restore-ignores-attached-clients` and `takeover-joins-peer-failover`,
+were confined to four busy cores and ended without a verdict. **The other 43 were not run with the checker,** and the fixed runner was not run on a linked patch.
+Eleven scripts for bulk flow control, dry runs and the balancer held again on 6dd64151. No script ran on a later commit.
