@@ -141,6 +141,9 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Measurements of 0.4.0](performance-0.4.0.md)
 - [Storm data that behaves like a database's changes](storm-data.md)
 - [A write benchmark with TLS, a fleet and disks beyond the log](write-benchmark.md)
+- [Testing the features of 0.4.0 that no tester had run](feature-check-0.4.0.md)
+- [Upgrading to 0.4.0 under load, and rolling on from it](upgrade-check-0.4.0.md)
+- [The reproduction scripts and planted bugs on 0.4.0](script-check-0.4.0.md)
 
 ## Interfaces and operation
 
@@ -156,5 +159,3 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Latency by group, capacity and the dashboard](on-call-view.md)
 - [Single sign-on](single-sign-on.md)
 - [Verifying a fleet](verifying-a-fleet.md)
-- [Testing the features of 0.4.0 that no tester had run](feature-check-0.4.0.md)
-- [Upgrading to 0.4.0 under load, and rolling on from it](upgrade-check-0.4.0.md)
