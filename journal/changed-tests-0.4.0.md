@@ -199,7 +199,7 @@ No seed changed and no planted bug was removed. `SlowNodeResyncTest` failed afte
 
 ## Adapted reproduction scripts and planted bugs
 
-A model that wrote none of the fixes adapted these. Each adapted script holds on 0.4.0, and fails on 0.2.0 with the original symptom. No final check changed, except in the last script.
+A model that wrote none of the fixes adapted these. Each adapted script holds on 0.4.0, and fails on 0.2.0 with the original symptom. No final check changed, except in the last script. A second model compared the seven with their originals, and agrees.
 
 | Script or planted bug | Why its set-up or test no longer works | Change |
 |---|---|---|
