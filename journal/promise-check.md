@@ -219,6 +219,18 @@ Each ran once, on 32 shared cores at load averages up to 183. The two programs' 
 
 Three further runs recorded nothing usable: a mistake in a fault's script, an outdated build, and groups that were applied before the nodes had published their driver.
 
+### The repeated check on 5ef19612a
+
+**It recorded about 13 minutes, not the intended 30.** It started late, and its four clusters were stopped for the release's last test run. No completed check failed.
+The new credit and chunk sizes of the bulk path (603fb7cd3) therefore had only these runs here.
+
+| Checker | Seconds | Acknowledged writes | Faults | Violations |
+|---|---|---|---|---|
+| `--groups 5`, with the default faults | About 250 | Not counted | 5 of nodes | No verdict: stopped in its final reads |
+| Model fuzzer, with 75 dry runs and 121 reads of backups | 193 | 888 | 18 | 0, without its final comparison |
+| Server checker | 192 | 22,207 | 15 | 0 for order, hooks, thaws and lag. It read no backups, points or final disks, so it did not check for lost writes |
+| Witness fuzzer: a one-way cut, and an emptied witness | 189 | 5,533 | 2 | 0 |
+
 ### Not checked here
 
 | Promise | Why |
