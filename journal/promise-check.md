@@ -221,15 +221,22 @@ Three further runs recorded nothing usable: a mistake in a fault's script, an ou
 
 ### The repeated check on 5ef19612a
 
-**It recorded about 13 minutes, not the intended 30.** It started late, and its four clusters were stopped for the release's last test run. No completed check failed.
+**It recorded about 18 minutes, not the intended 30.** It started late. The first four runs were stopped early for the release's last test run, and the last four are complete. No completed check failed.
 The new credit and chunk sizes of the bulk path (603fb7cd3) therefore had only these runs here.
 
 | Checker | Seconds | Acknowledged writes | Faults | Violations |
 |---|---|---|---|---|
-| `--groups 5`, with the default faults | About 250 | Not counted | 5 of nodes | No verdict: stopped in its final reads |
+| `--groups 5`, with the default faults | 126 | 42,404 | 15 | 0 in the history up to then, which has no backup |
 | Model fuzzer, with 75 dry runs and 121 reads of backups | 193 | 888 | 18 | 0, without its final comparison |
 | Server checker | 192 | 22,207 | 15 | 0 for order, hooks, thaws and lag. It read no backups, points or final disks, so it did not check for lost writes |
 | Witness fuzzer: a one-way cut, and an emptied witness | 189 | 5,533 | 2 | 0 |
+| `--groups 3 --faults kill` | 39 | 4,488 | 1 | 0 |
+| `--audit-rpo --strict-rpo --groups 4 --faults kill` | 73 | 1,481 | 2 | 0 |
+| Model fuzzer, 13 resyncs | 138 | 620 | 12 | 0 |
+| Server checker | 142 | 15,975 | 9 | 0 |
+
+**Not explained:** the first run then recorded almost nothing for 130 s until it was stopped, probably while it waited for second copies, for which it allows 180 s.
+Its six nodes shared a volume of 2.8 GB, and a copy waits for spare space. Its logs were not kept, so a stall is not ruled out.
 
 ### Not checked here
 
