@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.custody</groupId>
     <artifactId>custody</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>custody-cli</artifactId>
   <description>The custody command and its HTTP API client</description>

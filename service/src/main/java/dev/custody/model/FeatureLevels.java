@@ -8,8 +8,11 @@ public final class FeatureLevels {
     /** The level of release 0.4.0. Earlier releases register none, which is read as 0. */
     public static final int FIRST = 1;
 
+    /** The level of release 0.5.0. */
+    public static final int SECOND = 2;
+
     /** The highest level that this build reads. */
-    public static final int SUPPORTED = FIRST;
+    public static final int SUPPORTED = SECOND;
 
     private FeatureLevels() {}
 }
