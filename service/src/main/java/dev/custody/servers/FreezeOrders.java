@@ -52,7 +52,7 @@ final class FreezeOrders {
             network.send(senderName, new FreezeAnswer(order.orderId(), "it is not running"));
         } else if (thawSignalsByOrderId.putIfAbsent(order.orderId(), thawSignal) == null) {
             loop.schedule(ServerSupervisor.FREEZE_TIMEOUT, () -> thawServer(order.orderId()));
-            commands.freezeServer(instance, order.server(), thawSignal)
+            commands.freezeServer(instance, instance.applyParameters(order.server()), thawSignal)
                     .thenAccept(failure -> loop.execute(
                             () -> network.send(senderName, new FreezeAnswer(order.orderId(), failure.orElse(null)))));
         }

@@ -156,6 +156,8 @@ final class HostedGroup {
         String host = network.getLocalNode().name();
         Map<String, UUID> overdueInstanceIds = new TreeMap<>();
         servers.forEach((name, server) -> overdueInstanceIds.compute(name, (_, _) -> server.findOverdueInstanceId()));
+        Map<String, String> restartReasons = new TreeMap<>();
+        servers.forEach((name, server) -> restartReasons.compute(name, (_, _) -> server.findRestartReason()));
         return new ServerReport(
                 groupId,
                 version,
@@ -175,7 +177,8 @@ final class HostedGroup {
                 servers.values().stream()
                         .map(HostedServer::findMigrationReport)
                         .filter(Objects::nonNull)
-                        .toList());
+                        .toList(),
+                restartReasons);
     }
 
     private HostedServer getServer(String groupName, String serverName) {

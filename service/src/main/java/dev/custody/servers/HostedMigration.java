@@ -18,7 +18,8 @@ record HostedMigration(
         long logIndex,
         Step step,
         @Nullable MigrationEndpoint endpoint,
-        @Nullable String error) {
+        @Nullable String error,
+        @Nullable String diskLayout) {
     /** {@code RESUMED} and {@code EXITED} are final. */
     enum Step {
         TRANSFERRING,
@@ -29,15 +30,15 @@ record HostedMigration(
     }
 
     static HostedMigration createPending(long logIndex) {
-        return new HostedMigration(logIndex, Step.TRANSFERRING, null, null);
+        return new HostedMigration(logIndex, Step.TRANSFERRING, null, null, null);
     }
 
     HostedMigration withError(String message) {
-        return new HostedMigration(logIndex, Step.FAILED, endpoint, message);
+        return new HostedMigration(logIndex, Step.FAILED, endpoint, message, diskLayout);
     }
 
     MigrationReport createReport() {
-        return new MigrationReport(logIndex, endpoint, step == Step.TRANSFERRED, error);
+        return new MigrationReport(logIndex, endpoint, step == Step.TRANSFERRED, error, diskLayout);
     }
 
     /** {@code order} is the server's in a directive with {@code ownersLogIndex}. An older directive says nothing of this migration. */
@@ -53,12 +54,17 @@ record HostedMigration(
             return driver.isMemoryTransferred(instance) ? withStep(Step.TRANSFERRED) : this;
         }
         if (instance.instanceId().equals(order.targetInstanceId())) {
-            return new HostedMigration(logIndex, step, driver.listenForMemory(instance), null);
+            MigrationEndpoint listener = driver.listenForMemory(instance);
+            return listener == null
+                    ? this
+                    : new HostedMigration(logIndex, step, listener, null, driver.describeDisks(instance));
         }
-        if (order.endpoint() != null) {
-            driver.sendMemory(instance, logIndex, order.endpoint());
+        if (order.endpoint() == null) {
+            return this;
         }
-        return new HostedMigration(logIndex, step, order.endpoint(), null);
+        String sourceLayout = driver.describeDisks(instance);
+        driver.sendMemory(instance, logIndex, order.endpoint());
+        return new HostedMigration(logIndex, step, order.endpoint(), null, sourceLayout);
     }
 
     /** Blocks, like the driver. The other machine has nothing to flush, and must not run. */
@@ -72,6 +78,6 @@ record HostedMigration(
     }
 
     private HostedMigration withStep(Step nextStep) {
-        return new HostedMigration(logIndex, nextStep, endpoint, error);
+        return new HostedMigration(logIndex, nextStep, endpoint, error, diskLayout);
     }
 }

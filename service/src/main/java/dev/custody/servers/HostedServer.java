@@ -242,6 +242,14 @@ final class HostedServer {
         return instance;
     }
 
+    /** Returns how the instance differs from the server's next start, or null. */
+    @Nullable
+    String findRestartReason() {
+        return instance == null || definition == null
+                ? null
+                : instance.findDifference(definition, driver.findDriverDigest(instance.driverName()));
+    }
+
     boolean hasInstance() {
         return instance != null;
     }
@@ -320,7 +328,7 @@ final class HostedServer {
         }
         for (Assignment assignment : directive.assignments()) {
             if (assignment.server().name().equals(serverName)) {
-                probe.runIfDue(assignment.server());
+                probe.runIfDue(instance.applyParameters(assignment.server()));
             }
         }
     }
@@ -334,7 +342,8 @@ final class HostedServer {
         ServerSpec incomingServer = order.incomingServer();
         if (instance != null && instance.instanceId().equals(order.sourceInstanceId())) {
             var pending = HostedMigration.createPending(order.logIndex());
-            migration = mustStop(instance) ? pending.withError("the server is stopping") : pending;
+            String obstacle = mustStop(instance) ? "the server is stopping" : findRestartReason();
+            migration = obstacle == null ? pending : pending.withError(obstacle);
         } else if (instance == null && incomingServer != null) {
             migration = HostedMigration.createPending(order.logIndex());
             startInstance(order.targetInstanceId(), new Target.Run(incomingServer, current.epoch(), current.version()));
@@ -362,7 +371,8 @@ final class HostedServer {
                 && progress.step() == HostedMigration.Step.TRANSFERRING
                 && loop.getMonotonicMillis() - startMillis >= FIRST_INSPECTION_TIMEOUT_MILLIS) {
             migration = progress.withError("the new machine's monitor does not answer");
-        } else if (isCallDue && order != null && progress.step() == HostedMigration.Step.TRANSFERRING) {
+        } else if (isCallDue && order != null && progress.step() != HostedMigration.Step.FAILED) {
+            // A target that exits after the transfer must end the migration while the source can still resume.
             runDriverCall(() -> progress.advanceTransfer(driver, current, order), result -> {
                 migration = result.orElseGet(() -> progress.withError(lastError));
                 nextCallMillis = loop.getMonotonicMillis() + MIGRATION_POLL_MILLIS;
@@ -457,14 +467,16 @@ final class HostedServer {
     }
 
     private void startInstance(UUID instanceId, Target.Run run) {
+        String driverName = Objects.requireNonNull(run.server().driver(), "a managed server has a driver");
         var newInstance = new ServerInstance(
                 instanceId,
                 groupName,
                 serverName,
-                Objects.requireNonNull(run.server().driver(), "a managed server has a driver"),
+                driverName,
                 run.epoch(),
                 run.version(),
-                run.server().listDiskNames());
+                run.server().listDiskNames(),
+                new ServerInstance.Definition(run.server().parameters(), driver.findDriverDigest(driverName)));
         instance = newInstance;
         probe = createProbe(newInstance);
         isSuperseded = false;

@@ -74,14 +74,25 @@ record MigrationCoordinator(Plan plan, OwnerLog ownerLog, Map<String, HostSessio
                 return "node %s does not answer".formatted(host);
             }
         }
-        long endpointCount = listHosts(migration).stream()
+        List<MigrationReport> reports = listHosts(migration).stream()
                 .map(host -> findReport(host, migration))
                 .filter(Objects::nonNull)
-                .map(MigrationReport::endpoint)
-                .filter(Objects::nonNull)
-                .distinct()
-                .count();
-        return endpointCount > 1 ? "the target machine has been replaced" : null;
+                .filter(report -> report.endpoint() != null)
+                .toList();
+        if (reports.stream().anyMatch(report -> report.diskLayout() == null)) {
+            return "a host has an earlier release, which cannot compare the machines' disks; upgrade both hosts first";
+        }
+        return reports.size() < 2 ? null : compareMachines(reports.getFirst(), reports.getLast());
+    }
+
+    /** The target stays paused until the migration completes, so one with other disks never writes. */
+    private static @Nullable String compareMachines(MigrationReport source, MigrationReport target) {
+        if (!Objects.equals(source.endpoint(), target.endpoint())) {
+            return "the target machine has been replaced";
+        }
+        return Objects.equals(source.diskLayout(), target.diskLayout())
+                ? null
+                : "the target machine's disks have other device addresses than the source's; define the driver alike on both hosts, or use `custody server restart --to-host`";
     }
 
     private boolean isTransferred(String host, Handover migration) {

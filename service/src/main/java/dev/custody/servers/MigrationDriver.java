@@ -21,6 +21,12 @@ public interface MigrationDriver {
     @Nullable
     MigrationEndpoint listenForMemory(ServerInstance instance) throws IOException;
 
+    /**
+     * Describes which disk is at which of the machine's device addresses. The guest knows a disk only by that address, so two machines
+     * must have equal descriptions if one is to continue the other.
+     */
+    String describeDisks(ServerInstance instance) throws IOException;
+
     void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint) throws IOException;
 
     /** Returns whether all the memory is sent or received, which leaves the machine paused. Throws if the transfer has failed. */

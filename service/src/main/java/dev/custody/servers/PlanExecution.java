@@ -173,6 +173,13 @@ final class PlanExecution {
                 .toList();
     }
 
+    @Nullable
+    String findRestartReason(String host, String serverName) {
+        HostSession session = sessions.get(host);
+        ServerReport report = session == null ? null : session.getReport();
+        return report == null ? null : report.restartReasons().get(serverName);
+    }
+
     private void runStopCallbacks() {
         List<String> unstoppedNames = listServers(HostSession::listPossiblyRunningServers);
         Set<String> killedNames = new TreeSet<>(ownerTable.killedServers());

@@ -5,6 +5,8 @@ import dev.custody.model.ServerSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts, stops and inspects servers on this host. The methods that throw {@link IOException} may block, and are
@@ -32,6 +34,10 @@ public interface ServerDriver extends MigrationDriver {
 
     /** Returns the time between {@link #requestStop} and {@link #killInstance}. */
     Duration getStopGrace(String driverName);
+
+    /** Returns a digest of the type, command and template with which the driver starts a server, or null if it is not defined. */
+    @Nullable
+    UUID findDriverDigest(String driverName);
 
     /** If this throws, nothing has been started. */
     void startInstance(ServerInstance instance, ServerSpec server) throws IOException;

@@ -98,12 +98,14 @@ public sealed interface ServerMessage extends Message {
      * One host's part in the pending migration that was declared at {@code logIndex}.
      *
      * @param isTransferred whether all the memory is sent or received. The machine then stays paused until the migration ends.
+     * @param diskLayout the result of {@link MigrationDriver#describeDisks}; null without {@code endpoint}, and from release 0.4.0
      */
     record MigrationReport(
             @Wire(1) long logIndex,
             @Wire(2) @Nullable MigrationEndpoint endpoint,
             @Wire(3) boolean isTransferred,
-            @Wire(4) @Nullable String error) {}
+            @Wire(4) @Nullable String error,
+            @Wire(5) @Nullable String diskLayout) {}
 
     /** Asks the primary to make {@code instanceId}, which has not started, the owner of the server's disks. */
     record StartRequest(@Wire(1) String serverName, @Wire(2) UUID instanceId) {}
@@ -139,6 +141,7 @@ public sealed interface ServerMessage extends Message {
      * @param runningServers includes those that are starting or stopping
      * @param stopping whether an instance is shutting down, and its stop has not timed out
      * @param overdueInstanceIds by server name, the instances that have outlasted their stop grace, and lack the order to kill
+     * @param restartReasons by server name, how an instance differs from the server's next start, which keeps it from migrating
      */
     @Wire(31)
     record ServerReport(
@@ -151,7 +154,8 @@ public sealed interface ServerMessage extends Message {
             @Wire(7) List<StartRequest> startRequests,
             @Wire(8) List<ServerCondition> conditions,
             @Wire(9) Map<String, UUID> overdueInstanceIds,
-            @Wire(10) List<MigrationReport> migrations)
+            @Wire(10) List<MigrationReport> migrations,
+            @Wire(11) Map<String, String> restartReasons)
             implements ServerMessage {}
 
     @Wire(342)

@@ -130,6 +130,12 @@ public final class ShardSupervisor implements ServerSupervisor {
     }
 
     @Override
+    public @Nullable String findRestartReason(UUID groupId, String host, String serverName) {
+        PlanExecution execution = executions.get(groupId);
+        return execution == null ? null : execution.findRestartReason(host, serverName);
+    }
+
+    @Override
     public void readLogs(String host, String groupName, String serverName, Consumer<@Nullable ServerLogs> callback) {
         logQueries.readLogs(host, groupName, serverName, callback);
     }

@@ -4,6 +4,7 @@ import dev.custody.model.ServerSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -22,6 +23,10 @@ public final class FakeCommands implements HostCommands {
     public BiFunction<ServerInstance, CompletableFuture<?>, CompletableFuture<Optional<String>>> freezeResult =
             (_, _) -> CompletableFuture.completedFuture(Optional.empty());
     public boolean hangsProbes;
+
+    /** Those of the last probe or freeze. */
+    public Map<String, String> lastParameters;
+
     public final List<HookRun> hookRuns = new ArrayList<>();
 
     @Override
@@ -31,6 +36,7 @@ public final class FakeCommands implements HostCommands {
 
     @Override
     public CompletableFuture<Optional<String>> runProbe(ServerInstance instance, ServerSpec server) {
+        lastParameters = server.parameters();
         return hangsProbes
                 ? new CompletableFuture<>()
                 : CompletableFuture.completedFuture(
@@ -40,6 +46,7 @@ public final class FakeCommands implements HostCommands {
     @Override
     public CompletableFuture<Optional<String>> freezeServer(
             ServerInstance instance, ServerSpec server, CompletableFuture<?> thawSignal) {
+        lastParameters = server.parameters();
         return freezeResult.apply(instance, thawSignal);
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 
 /** The servers of one simulated host, which outlive its node. It appends each start and exit to a shared list. */
 final class FakeDriver implements ServerDriver {
@@ -120,5 +121,15 @@ final class FakeDriver implements ServerDriver {
     @Override
     public ServerLogs readLogs(String groupName, String serverName) {
         return new ServerLogs("", "");
+    }
+
+    @Override
+    public UUID findDriverDigest(String driverName) {
+        return null;
+    }
+
+    @Override
+    public String describeDisks(ServerInstance instance) {
+        throw new UnsupportedOperationException();
     }
 }

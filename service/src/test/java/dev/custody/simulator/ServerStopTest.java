@@ -89,7 +89,7 @@ class ServerStopTest {
     void stopsAnAnnouncedServerThatTheLogDoesNotList() {
         host.addInstance(
                 new ServerInstance(
-                        new UUID(1, 1), GROUP_NAME, "db", "removed", 1, new DirectiveVersion(1, 1, 0), List.of()),
+                        new UUID(1, 1), GROUP_NAME, "db", "removed", 1, new DirectiveVersion(1, 1, 0), List.of(), null),
                 List.of());
         pair.restartRegion(north, _ -> {});
 

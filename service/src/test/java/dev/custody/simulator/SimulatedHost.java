@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** The driver of one node, for the production supervisor. Its instances outlive the node, and write until they exit. */
@@ -33,6 +34,11 @@ final class SimulatedHost implements ServerDriver {
     boolean ignoresStop;
     boolean failsTransfers;
     int bootCount;
+    UUID driverDigest = new UUID(1, 1);
+
+    /** The devices that precede the disks in this host's machines; null stands for release 0.4.0, which describes none. */
+    String extraDevices = "";
+
     final FakeCommands commands = new FakeCommands();
     Consumer<ServerInstance> startListener = _ -> {};
     Consumer<ServerInstance> stopRequestListener = _ -> {};
@@ -201,5 +207,15 @@ final class SimulatedHost implements ServerDriver {
     @Override
     public ServerLogs readLogs(String groupName, String serverName) {
         return new ServerLogs("", "");
+    }
+
+    @Override
+    public UUID findDriverDigest(String driverName) {
+        return driverDigest;
+    }
+
+    @Override
+    public String describeDisks(ServerInstance instance) {
+        return extraDevices == null ? null : extraDevices + instance.diskNames();
     }
 }

@@ -62,6 +62,11 @@ record SimulatedServers(EventLoop loop, Supplier<List<RegionHosts.Host>> hosts) 
     }
 
     @Override
+    public String findRestartReason(UUID groupId, String host, String serverName) {
+        return null;
+    }
+
+    @Override
     public Runnable freezeServer(String host, UUID groupId, ServerSpec server, Consumer<String> callback) {
         return () -> {};
     }

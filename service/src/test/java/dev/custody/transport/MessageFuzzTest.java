@@ -246,7 +246,8 @@ final class MessageFuzzTest {
                                 List.of(ServerCondition.createUnreported("web", "north-1")),
                                 Map.of("app", id),
                                 List.of(new ServerMessage.MigrationReport(
-                                        1, new ServerMessage.MigrationEndpoint("a", "b"), true, "c"))),
+                                        1, new ServerMessage.MigrationEndpoint("a", "b"), true, "c", "d")),
+                                Map.of("db", "e")),
                         new PeerDirectoryMessage(new RegionIdentity(
                                 "north",
                                 id,

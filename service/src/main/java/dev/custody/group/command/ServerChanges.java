@@ -196,6 +196,10 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
         if (!server.listDiskNames().stream().map(owners::get).allMatch(instances.source()::equals)) {
             return "its running instance does not own all its disks; use `custody server restart --to-host`";
         }
+        String restartReason = servers.findRestartReason(sourceHost, server.name());
+        if (restartReason != null) {
+            return restartReason + "; use `custody server restart --to-host`";
+        }
         declareHandover(request, targetHost, server.listDiskNames(), instances);
         return null;
     }

@@ -242,6 +242,11 @@ public final class ServerControl {
         return supervisor.freezeServer(getHost(server, context.getCommitted()), context.getGroupId(), server, callback);
     }
 
+    /** See {@link ServerSupervisor#findRestartReason}. */
+    public @Nullable String findRestartReason(String host, String serverName) {
+        return supervisor.findRestartReason(context.getGroupId(), host, serverName);
+    }
+
     public boolean hasManagedServers() {
         return !listManagedServers().isEmpty();
     }

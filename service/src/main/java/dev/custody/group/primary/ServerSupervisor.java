@@ -117,6 +117,10 @@ public interface ServerSupervisor {
     /** Lists the plan's servers that are not confirmed as running. */
     List<ServerCondition> listServersNotRunning(UUID groupId);
 
+    /** Returns how the server's instance on {@code host} differs from its next start, or null if the host has reported no difference. */
+    @Nullable
+    String findRestartReason(UUID groupId, String host, String serverName);
+
     /** Calls back at most once: with null if the server is frozen, and otherwise with the reason. Running the result thaws it. */
     Runnable freezeServer(String host, UUID groupId, ServerSpec server, Consumer<@Nullable String> callback);
 

@@ -1,8 +1,10 @@
 package dev.custody.servers.process;
 
 import dev.custody.model.DriverType;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,5 +28,12 @@ public record ProcessDefinition(
             throw new IllegalArgumentException("a driver's command must not be empty");
         }
         command = List.copyOf(command);
+    }
+
+    /** The stop grace is omitted, because it does not shape the server. */
+    UUID computeDigest() {
+        String text =
+                String.join("\0", type.name(), template == null ? "" : template.xml(), String.join("\0", command));
+        return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -148,6 +148,12 @@ public final class ProcessDriver implements ServerDriver {
     }
 
     @Override
+    public @Nullable UUID findDriverDigest(String driverName) {
+        ProcessDefinition definition = definitions.get().get(driverName);
+        return definition == null ? null : definition.computeDigest();
+    }
+
+    @Override
     public void startInstance(ServerInstance instance, ServerSpec server) throws IOException {
         startProcess(instance, server, null);
     }
@@ -180,6 +186,11 @@ public final class ProcessDriver implements ServerDriver {
             return null;
         }
         return migration.listenForMemory(URI.create(gatewayUrl).getHost());
+    }
+
+    @Override
+    public String describeDisks(ServerInstance instance) throws IOException {
+        return new QemuDiskLayout(getMigration(instance).monitor()).describeDisks(instance.diskNames());
     }
 
     @Override

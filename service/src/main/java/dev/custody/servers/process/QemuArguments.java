@@ -71,6 +71,11 @@ final class QemuArguments {
         return arguments;
     }
 
+    /** Returns the name of the block node of the server's disk at {@code diskIndex}. */
+    static String formatNodeName(int diskIndex) {
+        return "custody-disk-" + diskIndex;
+    }
+
     static String escapePath(Path path) {
         return path.toString().replace(",", ",,");
     }
@@ -100,7 +105,7 @@ final class QemuArguments {
         List<String> diskNames = server.listDiskNames();
         for (int diskIndex = 0; diskIndex < diskNames.size(); diskIndex++) {
             String diskName = diskNames.get(diskIndex);
-            String nodeName = "custody-disk-" + diskIndex;
+            String nodeName = formatNodeName(diskIndex);
             ObjectNode blockDevice = describeExport(gateway, gatewaySocket, instance.formatExportName(diskName))
                     .put("node-name", nodeName);
             arguments.addAll(List.of("-blockdev", blockDevice.toString()));

@@ -25,7 +25,7 @@ class LibvirtLaunchTest {
         var launch = new LibvirtLaunch(
                 new LibvirtTemplate("<domain/>"),
                 new ServerInstance(
-                        UUID.randomUUID(), "orders", "db", "vm", 1, new DirectiveVersion(1, 1, 0), List.of()),
+                        UUID.randomUUID(), "orders", "db", "vm", 1, new DirectiveVersion(1, 1, 0), List.of(), null),
                 new QemuMonitor(directory.resolve("qmp")));
         Files.createFile(directory.resolve("domain.xml"));
         Process process =

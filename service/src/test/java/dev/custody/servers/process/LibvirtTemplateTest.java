@@ -64,6 +64,6 @@ class LibvirtTemplateTest {
 
     private static ServerInstance createInstance(String serverName) {
         return new ServerInstance(
-                UUID.randomUUID(), "orders", serverName, "vm", 1, new DirectiveVersion(1, 1, 0), List.of());
+                UUID.randomUUID(), "orders", serverName, "vm", 1, new DirectiveVersion(1, 1, 0), List.of(), null);
     }
 }

@@ -34,7 +34,14 @@ class ProcessDriverTest {
     private static final ProcessRecord.Driver RECORDED_DRIVER = new ProcessRecord.Driver(1000, null);
 
     private final ServerInstance instance = new ServerInstance(
-            UUID.randomUUID(), "orders", "db", "test", 7, new DirectiveVersion(1, 2, 0), List.of("data"));
+            UUID.randomUUID(),
+            "orders",
+            "db",
+            "test",
+            7,
+            new DirectiveVersion(1, 2, 0),
+            List.of("data"),
+            new ServerInstance.Definition(Map.of("port", "5432"), new UUID(1, 2)));
 
     @TempDir
     Path dataDirectory;
@@ -191,7 +198,8 @@ class ProcessDriverTest {
         startSessionLeader(openDriver("sleep", "60"));
         new ProcessRecordStore(dataDirectory)
                 .createRecord(
-                        new ServerInstance(UUID.randomUUID(), "orders", "db", "test", 5, instance.version(), List.of()),
+                        new ServerInstance(
+                                UUID.randomUUID(), "orders", "db", "test", 5, instance.version(), List.of(), null),
                         null);
 
         assertThat(openDriver("false").listAdoptedInstances()).containsExactly(instance);
@@ -303,7 +311,7 @@ class ProcessDriverTest {
         List<Callable<State>> stops = new ArrayList<>();
         for (int index = 0; index < serverCount; index++) {
             var server = new ServerInstance(
-                    UUID.randomUUID(), "orders", "s" + index, "test", 7, instance.version(), List.of());
+                    UUID.randomUUID(), "orders", "s" + index, "test", 7, instance.version(), List.of(), null);
             driver.startInstance(server, createServer(Map.of()));
             stops.add(() -> {
                 barrier.await();
