@@ -406,6 +406,7 @@ public final class ProcessDriver implements ServerDriver {
         return definition;
     }
 
+    /** A libvirt launch gets no tag, because {@code virsh} may start the daemon that runs all of the user's domains. */
     private List<String> createCommand(
             ProcessDefinition definition, ServerInstance instance, ServerSpec server, boolean isIncoming) {
         List<String> command = new ArrayList<>(definition.command());
@@ -420,7 +421,7 @@ public final class ProcessDriver implements ServerDriver {
         if (isIncoming) {
             command.addAll(List.of("-S", "-incoming", "defer"));
         }
-        return command;
+        return InstanceTag.wrapCommand(instance.instanceId(), command);
     }
 
     private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server, List<String> command) {

@@ -20,6 +20,9 @@ final class ProcessScan {
     /** The processes that have an instance's ID in their environment, or its record open. */
     private final Map<String, List<ProcessStatus>> processesByInstanceId = new HashMap<>();
 
+    /** The processes that have neither, by their {@link InstanceTag}. */
+    private final Map<String, List<ProcessStatus>> processesByTag = new HashMap<>();
+
     private final Map<Long, ProcessRecord> recordsByPid = new HashMap<>();
     private final Map<UUID, ProcessRecord> inheritedRecords = new LinkedHashMap<>();
 
@@ -48,8 +51,8 @@ final class ProcessScan {
     }
 
     /**
-     * Lists the processes of {@code record}'s instance, oldest first: its leader and session, those that carry its ID or
-     * its record, {@code knownProcesses}, and the descendants of all these.
+     * Lists the processes of {@code record}'s instance, oldest first: its leader and session, those that carry its ID,
+     * its tag or its record, {@code knownProcesses}, and the descendants of all these.
      *
      * @param knownProcesses the result of the previous call, or null if the caller has not been watching the instance
      */
@@ -57,6 +60,8 @@ final class ProcessScan {
             throws IOException {
         List<ProcessStatus> candidates = new ArrayList<>(processesByInstanceId.getOrDefault(
                 record.instance().instanceId().toString(), List.of()));
+        candidates.addAll(processesByTag.getOrDefault(
+                InstanceTag.formatTag(record.instance().instanceId()), List.of()));
         if (knownProcesses != null) {
             knownProcesses.forEach(known -> addIfAlive(known.pid(), known.startTicks(), candidates));
         }
@@ -105,6 +110,11 @@ final class ProcessScan {
                 : record.instance().instanceId().toString();
         if (instanceId != null) {
             addToIndex(processesByInstanceId, instanceId, process);
+            return;
+        }
+        String tag = InstanceTag.findTag(process);
+        if (tag != null) {
+            addToIndex(processesByTag, tag, process);
         }
     }
 

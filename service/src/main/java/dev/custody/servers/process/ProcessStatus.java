@@ -87,6 +87,10 @@ public record ProcessStatus(long pid, long parentPid, long sessionId, long start
                 .orElse(null);
     }
 
+    String readLimits() throws IOException {
+        return readProcessFile(pid, "limits");
+    }
+
     /** Returns an empty string if the process has exited or belongs to another user. Any other failure throws. */
     private static String readProcessFile(long pid, String fileName) throws IOException {
         Path directory = PROC_DIRECTORY.resolve(Long.toString(pid));

@@ -284,6 +284,8 @@ class ProcessDriverTest {
         9<&- env -i,         false
         env -i setsid -f,    true
         9<&- env -i setsid,  false
+        9<&- env -i setsid -f, false
+        9<&- env -i setsid -f, true
         """)
     void awaitsAndKillsChildThatOutlivesItsWrapper(String prefix, boolean restartsNode) throws IOException {
         Path pidFile = dataDirectory.resolve("servers/orders/child.pid");
