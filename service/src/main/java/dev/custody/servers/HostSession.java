@@ -130,7 +130,8 @@ final class HostSession {
                 directive.unlistedAction(),
                 stopOrders,
                 abandonedVersion,
-                migrations);
+                migrations,
+                directive.startAfter());
     }
 
     void sendDirectiveIfDue() {

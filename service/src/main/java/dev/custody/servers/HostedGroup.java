@@ -81,10 +81,13 @@ final class HostedGroup {
         primary = sender;
         lastContactMillis = loop.getMonotonicMillis();
         Map<String, Assignment> assignments = new HashMap<>();
+        Map<String, Integer> bootOrders = new HashMap<>();
         for (Assignment assignment : directive.assignments()) {
+            bootOrders.put(assignment.server().name(), assignment.server().bootOrder());
             assignments.put(assignment.server().name(), assignment);
             getServer(directive.groupName(), assignment.server().name());
         }
+        driver.setStartOrder(directive.groupName(), new ServerDriver.StartOrder(bootOrders, directive.startAfter()));
         Set<String> incomingNames = new HashSet<>();
         directive.migrations().forEach((serverName, migration) -> {
             if (migration.incomingServer() != null) {

@@ -250,7 +250,8 @@ final class PlanExecution {
                 action == Action.OBSERVE ? Action.OBSERVE : Action.STOP,
                 StopOrder.listOrders(host, ownerTable),
                 null,
-                migrations.createOrders(host, ownerTable));
+                migrations.createOrders(host, ownerTable),
+                plan.startAfter());
     }
 
     /** A server that still runs on its former host stops there in the stage of its boot order. */

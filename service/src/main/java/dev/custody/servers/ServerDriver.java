@@ -5,6 +5,7 @@ import dev.custody.model.ServerSpec;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,17 @@ public interface ServerDriver extends MigrationDriver {
         /** Nothing of it remains, and the driver has forgotten it. */
         EXITED
     }
+
+    /**
+     * The order in which a group's servers start.
+     *
+     * @param bootOrders by the name of each server on this host
+     * @param startAfter the groups whose servers start earlier
+     */
+    record StartOrder(Map<String, Integer> bootOrders, List<String> startAfter) {}
+
+    /** A host that shuts down stops its servers in the reverse order. */
+    void setStartOrder(String groupName, StartOrder order);
 
     /** Returns the instances that an earlier run of this node left running. */
     List<ServerInstance> listAdoptedInstances();

@@ -131,7 +131,8 @@ public sealed interface ServerMessage extends Message {
             @Wire(6) Action unlistedAction,
             @Wire(8) List<StopOrder> stopOrders,
             @Wire(9) @Nullable DirectiveVersion abandonedVersion,
-            @Wire(10) Map<String, MigrationOrder> migrations)
+            @Wire(10) Map<String, MigrationOrder> migrations,
+            @Wire(11) List<String> startAfter)
             implements ServerMessage {}
 
     /**

@@ -21,6 +21,7 @@ final class FakeDriver implements ServerDriver {
     final List<ServerInstance> instances = new ArrayList<>();
     final Set<String> serversIgnoringStop = new HashSet<>();
     final Set<String> serversIgnoringKill = new HashSet<>();
+    StartOrder startOrder;
     int failingStopCount;
     boolean failsInspections;
     private final Scheduler scheduler;
@@ -131,5 +132,10 @@ final class FakeDriver implements ServerDriver {
     @Override
     public String describeDisks(ServerInstance instance) {
         throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void setStartOrder(String groupName, StartOrder order) {
+        startOrder = order;
     }
 }

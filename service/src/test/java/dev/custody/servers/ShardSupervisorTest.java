@@ -454,6 +454,14 @@ class ShardSupervisorTest {
         assertThat(events).containsExactly("start db@1");
     }
 
+    @Test
+    void givesEachHostTheOrderOfItsServers() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB, APP));
+
+        assertThat(drivers.get("b").startOrder)
+                .isEqualTo(new ServerDriver.StartOrder(Map.of("db", DB.bootOrder()), List.of("storage")));
+    }
+
     private void startRegion(long seed) {
         scheduler = new Scheduler(seed);
         fabric = new NetworkFabric(scheduler);
@@ -495,7 +503,7 @@ class ShardSupervisorTest {
     }
 
     private void submitPlan(String primary, long term, long epoch, Goal goal, List<ServerSpec> servers) {
-        var plan = new Plan(GROUP_ID, "orders", term, ++sequence, epoch, goal, servers, "c");
+        var plan = new Plan(GROUP_ID, "orders", term, ++sequence, epoch, goal, servers, "c", List.of("storage"));
         supervisors.get(primary).applyPlan(plan, ownerLog, result -> {
             stopResults.add(result.unstoppedNames());
             killedNames.addAll(result.killedNames());

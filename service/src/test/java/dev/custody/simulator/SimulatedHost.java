@@ -218,4 +218,9 @@ final class SimulatedHost implements ServerDriver {
     public String describeDisks(ServerInstance instance) {
         return extraDevices == null ? null : extraDevices + instance.diskNames();
     }
+
+    @Override
+    public void setStartOrder(String groupName, StartOrder order) {
+        // No simulated host shuts down.
+    }
 }

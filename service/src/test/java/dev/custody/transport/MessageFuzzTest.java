@@ -234,7 +234,8 @@ final class MessageFuzzTest {
                                 ServerMessage.Action.STOP,
                                 List.of(new ServerMessage.StopOrder(id, true)),
                                 version,
-                                Map.of()),
+                                Map.of(),
+                                List.of("db")),
                         new ServerMessage.ServerReport(
                                 id,
                                 version,

@@ -61,6 +61,8 @@ public final class ServerControl {
     /** {@link Handovers#getMoveIndex} when {@link #order} was issued. */
     private long orderedMoveIndex;
 
+    private List<String> orderedDependencies = List.of();
+
     /** How the servers are listed until the wait for their dependencies has ended. */
     private DependencyStatus dependencyStatus = DependencyStatus.INITIAL;
 
@@ -151,7 +153,8 @@ public final class ServerControl {
                     ? Goal.UNCHANGED
                     : Goal.RUNNING;
             Order expectedOrder = new Order(goal, committed.activeSinceEpoch(), servers, context.getHomeNode());
-            if (!expectedOrder.equals(order)) {
+            if (!expectedOrder.equals(order)
+                    || !orderedDependencies.equals(context.getCommitted().listDependencies())) {
                 issueOrder(expectedOrder);
             }
         }
@@ -287,6 +290,7 @@ public final class ServerControl {
 
     private void issueOrder(Order newOrder) {
         order = newOrder;
+        orderedDependencies = context.getCommitted().listDependencies();
         orderedMoveIndex = context.getCommitted().getHandovers().getMoveIndex();
         ServerSupervisor.Plan plan = new ServerSupervisor.Plan(
                 context.getGroupId(),
@@ -296,7 +300,8 @@ public final class ServerControl {
                 newOrder.epoch(),
                 newOrder.goal(),
                 newOrder.servers(),
-                context.getHomeNode());
+                context.getHomeNode(),
+                orderedDependencies);
         supervisor.applyPlan(
                 plan,
                 new PrimaryOwnerLog(context, plan.epoch(), () -> findStopRequestIds(plan.goal()), reportListener),

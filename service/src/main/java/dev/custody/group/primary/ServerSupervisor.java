@@ -43,7 +43,8 @@ public interface ServerSupervisor {
             long epoch,
             Goal goal,
             List<ServerSpec> servers,
-            String homeNode) {}
+            String homeNode,
+            List<String> startAfter) {}
 
     /**
      * The committed {@link DiskOwners} and {@link ServerStops}, as of the entry {@code logIndex}.

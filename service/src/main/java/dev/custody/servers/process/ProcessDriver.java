@@ -48,6 +48,7 @@ public final class ProcessDriver implements ServerDriver {
     private final List<ServerInstance> adoptedInstances = new ArrayList<>();
     private final Map<String, Duration> lastStopGraces = new ConcurrentHashMap<>();
     private final Map<UUID, Long> adoptedMigrationIndexes = new HashMap<>();
+    private final ShutdownOrder shutdownOrder = new ShutdownOrder(System::nanoTime);
     private final ProcessScanner scanner = new ProcessScanner();
 
     /** The stopping instances whose processes outside the session have not got SIGTERM yet. */
@@ -201,6 +202,7 @@ public final class ProcessDriver implements ServerDriver {
 
     @Override
     public boolean isMemoryTransferred(ServerInstance instance) throws IOException {
+        checkHostRunning();
         return getMigration(instance).isMemoryTransferred();
     }
 
@@ -222,12 +224,17 @@ public final class ProcessDriver implements ServerDriver {
         return new QemuMigration(monitor);
     }
 
-    private void startProcess(ServerInstance instance, ServerSpec server, @Nullable Long migrationIndex)
-            throws IOException {
+    private void checkHostRunning() throws IOException {
         if (shutdown.isInProgress()) {
             throw new IllegalArgumentException(
                     "the host is shutting down; otherwise run `custody node stop-servers --cancel` there");
         }
+    }
+
+    private void startProcess(ServerInstance instance, ServerSpec server, @Nullable Long migrationIndex)
+            throws IOException {
+        checkHostRunning();
+        shutdown.clearKill(instance);
         ProcessDefinition definition = getDefinition(instance);
         QemuMonitor monitor = definition.type() == DriverType.QEMU ? QemuMonitor.chooseSocket(instance) : null;
         LibvirtLaunch launch = monitor == null || definition.template() == null
@@ -274,11 +281,27 @@ public final class ProcessDriver implements ServerDriver {
         }
     }
 
-    /** A host's shutdown makes every instance {@code EXITING}, which has it stopped. */
+    @Override
+    public void setStartOrder(String groupName, StartOrder order) {
+        shutdownOrder.setStartOrder(groupName, order);
+    }
+
+    /** A host's shutdown makes each instance {@code EXITING} in its turn, which has it stopped, even if its monitor does not answer. */
     @Override
     public State inspectInstance(ServerInstance instance) throws IOException {
-        State state = inspectProcesses(instance);
-        return state != State.EXITED && shutdown.isInProgress() ? State.EXITING : state;
+        if (!shutdown.isInProgress()
+                || !shutdownOrder.tryBeginStop(
+                        instance,
+                        getStopGrace(instance.driverName()),
+                        records.values().stream().map(ProcessRecord::instance).toList())) {
+            return inspectProcesses(instance);
+        }
+        try {
+            return inspectProcesses(instance) == State.EXITED ? State.EXITED : State.EXITING;
+        } catch (IOException exception) {
+            LOG.debug("group={} server={}: no inspection", instance.groupName(), instance.serverName(), exception);
+            return State.EXITING;
+        }
     }
 
     private State inspectProcesses(ServerInstance instance) throws IOException {
@@ -304,6 +327,7 @@ public final class ProcessDriver implements ServerDriver {
         records.remove(instance.instanceId());
         knownProcesses.remove(instance.instanceId());
         powerSignalNanos.remove(instance.instanceId());
+        shutdownOrder.removeInstance(instance);
         return State.EXITED;
     }
 
@@ -328,7 +352,15 @@ public final class ProcessDriver implements ServerDriver {
 
     @Override
     public void killInstance(ServerInstance instance) throws IOException {
-        signalProcesses(listProcesses(instance), ProcessHandle::destroyForcibly);
+        List<ProcessStatus> processes = listProcesses(instance);
+        try {
+            // The marker comes first, because the command that reads it waits only for the processes.
+            if (!processes.isEmpty() && shutdown.isInProgress()) {
+                shutdown.recordKill(instance);
+            }
+        } finally {
+            signalProcesses(processes, ProcessHandle::destroyForcibly);
+        }
     }
 
     @Override

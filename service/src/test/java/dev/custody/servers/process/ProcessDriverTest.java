@@ -8,6 +8,7 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.DriverType;
 import dev.custody.model.ServerSpec;
 import dev.custody.servers.DirectiveVersion;
+import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerDriver.State;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
@@ -386,6 +387,39 @@ class ProcessDriverTest {
         waitForState(driver, State.EXITED);
 
         assertThat(Files.readAllLines(directory.resolve("exits"))).containsExactly("server", "daemon");
+    }
+
+    @Test
+    void shutdownStopsDatabaseOnlyAfterApplicationHasExited() throws IOException {
+        Files.createFile(dataDirectory.resolve("identity.json"));
+        ProcessDriver driver = openDriver("sleep", "60");
+        var application =
+                new ServerInstance(UUID.randomUUID(), "orders", "app", "test", 7, instance.version(), List.of(), null);
+        driver.setStartOrder("orders", new ServerDriver.StartOrder(Map.of("db", 1, "app", 2), List.of()));
+        driver.startInstance(instance, createServer(Map.of()));
+        driver.startInstance(application, createServer(Map.of()));
+        var shutdown = new HostShutdown(dataDirectory);
+
+        shutdown.beginShutdown();
+
+        assertThat(driver.inspectInstance(application)).isEqualTo(State.EXITING);
+        assertThat(driver.inspectInstance(instance)).isEqualTo(State.RUNNING);
+        driver.killInstance(application);
+        await().until(() -> driver.inspectInstance(application) == State.EXITED);
+        assertThat(driver.inspectInstance(instance)).isEqualTo(State.EXITING);
+        assertThat(shutdown.wasKilled("orders", "app")).isTrue();
+        assertThat(shutdown.wasKilled("orders", "db")).isFalse();
+    }
+
+    @Test
+    void shutdownPreventsTheFirstStartOnAHost() throws IOException {
+        Files.createFile(dataDirectory.resolve("identity.json"));
+        ProcessDriver driver = openDriver("sleep", "60");
+
+        new HostShutdown(dataDirectory).beginShutdown();
+
+        assertThatThrownBy(() -> driver.startInstance(instance, createServer(Map.of())))
+                .hasMessageContaining("the host is shutting down");
     }
 
     private long startSessionLeader(ProcessDriver driver) throws IOException {
