@@ -45,12 +45,15 @@ final class FreezeOrders {
         }
     }
 
-    /** {@code instance} is null unless the server runs on this host. */
-    void handleOrder(String senderName, FreezeOrder order, @Nullable ServerInstance instance) {
+    /** {@code server} is null unless this host knows it. */
+    void handleOrder(String senderName, FreezeOrder order, @Nullable HostedServer server) {
         var thawSignal = new CompletableFuture<@Nullable Void>();
-        if (instance == null) {
-            network.send(senderName, new FreezeAnswer(order.orderId(), "it is not running"));
+        ServerInstance instance = server == null ? null : server.findFreezableInstance();
+        if (server == null || instance == null) {
+            network.send(
+                    senderName, new FreezeAnswer(order.orderId(), "it is not running, or is stopping or migrating"));
         } else if (thawSignalsByOrderId.putIfAbsent(order.orderId(), thawSignal) == null) {
+            server.recordFreeze(thawSignal);
             loop.schedule(ServerSupervisor.FREEZE_TIMEOUT, () -> thawServer(order.orderId()));
             commands.freezeServer(instance, instance.applyParameters(order.server()), thawSignal)
                     .thenAccept(failure -> loop.execute(

@@ -119,9 +119,8 @@ final class HostedGroup {
     }
 
     @Nullable
-    ServerInstance findInstance(String serverName) {
-        HostedServer server = servers.get(serverName);
-        return server == null ? null : server.findInstance();
+    HostedServer findServer(String serverName) {
+        return servers.get(serverName);
     }
 
     void reconcileServers() {

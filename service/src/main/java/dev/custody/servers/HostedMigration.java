@@ -59,7 +59,7 @@ record HostedMigration(
                     ? this
                     : new HostedMigration(logIndex, step, listener, null, driver.describeDisks(instance));
         }
-        if (order.endpoint() == null) {
+        if (order.endpoint() == null || driver.isFrozen(instance)) {
             return this;
         }
         String sourceLayout = driver.describeDisks(instance);

@@ -20,11 +20,13 @@ import dev.custody.servers.ServerMessage.StartRequest;
 import dev.custody.servers.ServerMessage.StopOrder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +49,12 @@ final class HostedServer {
 
     /** QEMU's monitor does not answer until its disks are attached, which can take this long. */
     private static final long FIRST_INSPECTION_TIMEOUT_MILLIS = 60_000;
+
+    /** A source waits for its target's start, and for its own thaw. */
+    private static final long MIGRATION_START_TIMEOUT_MILLIS = 2 * FIRST_INSPECTION_TIMEOUT_MILLIS;
+
+    /** A server whose inspections have failed for this long no longer counts as running. */
+    private static final long INSPECTION_TIMEOUT_MILLIS = 10_000;
 
     /** The time allowed, beyond the stop grace, for a kill or a start to take effect. */
     static final long DRIVER_TIMEOUT_MILLIS = 3000;
@@ -77,6 +85,8 @@ final class HostedServer {
     private final String groupName;
     private final String serverName;
     private final Runnable changeListener;
+    private final List<CompletableFuture<?>> thawSignals = new ArrayList<>();
+
     private Target target = new Target.Observe();
     private long targetSinceMillis;
 
@@ -120,6 +130,14 @@ final class HostedServer {
 
     /** While it is set, the instance is neither stopped nor replaced. */
     private @Nullable HostedMigration migration;
+
+    private long migrationStartMillis;
+
+    /** Since when every driver call has failed; null if the last one succeeded. */
+    private @Nullable Long firstFailureMillis;
+
+    /** The end of the {@code ready_timeout} of the first start that has not become ready. The restarts after it share it. */
+    private @Nullable Long readinessDeadlineMillis;
 
     private @Nullable ServerDirective directive;
 
@@ -237,9 +255,19 @@ final class HostedServer {
         return condition == null ? null : new ServerCondition(serverName, host, condition.state(), condition.message());
     }
 
+    /** A stop would end a freeze early, and a migration would leave its thaw on the wrong host. */
     @Nullable
-    ServerInstance findInstance() {
-        return instance;
+    ServerInstance findFreezableInstance() {
+        return instance == null || migration != null || mustStop(instance) ? null : instance;
+    }
+
+    void recordFreeze(CompletableFuture<?> thawSignal) {
+        thawSignals.removeIf(CompletableFuture::isDone);
+        thawSignals.add(thawSignal);
+    }
+
+    private boolean isFrozen() {
+        return !thawSignals.stream().allMatch(CompletableFuture::isDone);
     }
 
     /** Returns how the instance differs from the server's next start, or null. */
@@ -264,10 +292,14 @@ final class HostedServer {
         return instance == null && migration == null && target instanceof Target.Stop;
     }
 
-    /** Returns whether the next boot-order stage may begin. A server in backoff does not hold it up. */
+    /** Returns whether the next boot-order stage may begin. A server in backoff holds it up only within its {@code ready_timeout}. */
     boolean isIdle() {
         if (instance == null) {
-            return nextInstanceId == null;
+            return nextInstanceId == null
+                    && !(target instanceof Target.Run
+                            && CRASH.equals(failure)
+                            && readinessDeadlineMillis != null
+                            && loop.getMonotonicMillis() < readinessDeadlineMillis);
         }
         return target instanceof Target.Observe
                 || ((state != State.EXITED && !mustStop(instance)) ? !awaitsProbe() : hasTimedOut(instance));
@@ -297,7 +329,10 @@ final class HostedServer {
                 nextInstanceId = null;
             }
         } else if (killMillis == null && mustStop(instance)) {
-            requestStop(instance);
+            // The primary knows of a stop that it has ordered, and relies on the freeze during any other.
+            if (isObsolete(instance) || !isFrozen()) {
+                requestStop(instance);
+            }
         } else if (callDue) {
             pollInstance(instance);
         }
@@ -305,11 +340,15 @@ final class HostedServer {
 
     private @Nullable ReadinessProbe createProbe(ServerInstance newInstance) {
         Duration timeout = commands.findReadyTimeout(newInstance.driverName());
+        if (timeout != null && readinessDeadlineMillis == null) {
+            readinessDeadlineMillis = loop.getMonotonicMillis() + timeout.toMillis();
+        }
         return timeout == null
                 ? null
                 : new ReadinessProbe(loop, commands, newInstance, timeout, () -> {
                     isStartConfirmed = true;
                     failure = null;
+                    readinessDeadlineMillis = null;
                     changeListener.run();
                 });
     }
@@ -350,7 +389,8 @@ final class HostedServer {
         } else {
             return false;
         }
-        nextCallMillis = loop.getMonotonicMillis();
+        migrationStartMillis = loop.getMonotonicMillis();
+        nextCallMillis = migrationStartMillis;
         return true;
     }
 
@@ -371,7 +411,11 @@ final class HostedServer {
                 && progress.step() == HostedMigration.Step.TRANSFERRING
                 && loop.getMonotonicMillis() - startMillis >= FIRST_INSPECTION_TIMEOUT_MILLIS) {
             migration = progress.withError("the new machine's monitor does not answer");
-        } else if (isCallDue && order != null && progress.step() != HostedMigration.Step.FAILED) {
+        } else if (progress.endpoint() == null
+                && progress.step() == HostedMigration.Step.TRANSFERRING
+                && loop.getMonotonicMillis() - migrationStartMillis >= MIGRATION_START_TIMEOUT_MILLIS) {
+            migration = progress.withError("the server's freeze has not ended; see its freeze-log");
+        } else if (isCallDue && order != null && progress.step() != HostedMigration.Step.FAILED && !isFrozen()) {
             // A target that exits after the transfer must end the migration while the source can still resume.
             runDriverCall(() -> progress.advanceTransfer(driver, current, order), result -> {
                 migration = result.orElseGet(() -> progress.withError(lastError));
@@ -415,6 +459,11 @@ final class HostedServer {
             return hasTimedOut(current)
                     ? new Condition(FAILED, "timed out " + step)
                     : Objects.requireNonNullElse(failure, new Condition(PENDING, step));
+        }
+        if (isStartConfirmed
+                && firstFailureMillis != null
+                && loop.getMonotonicMillis() - firstFailureMillis >= INSPECTION_TIMEOUT_MILLIS) {
+            return new Condition(PAUSED, "it cannot be inspected: " + lastError);
         }
         return switch (state) {
             case PAUSED -> new Condition(PAUSED, "suspended on its host, and not by Custody");
@@ -501,6 +550,8 @@ final class HostedServer {
     }
 
     private void requestStop(ServerInstance current) {
+        // A frozen server cannot flush.
+        thawSignals.forEach(signal -> signal.complete(null));
         isSuperseded = isObsolete(current);
         killMillis = loop.getMonotonicMillis()
                 + driver.getStopGrace(current.driverName()).toMillis();
@@ -588,6 +639,7 @@ final class HostedServer {
         }
         if (isObsolete(current)) {
             LOG.info("group={} server={}: stopped", groupName, serverName);
+            readinessDeadlineMillis = null;
             nextCallMillis = nowMillis;
             return;
         }
@@ -604,6 +656,9 @@ final class HostedServer {
         callInProgress = true;
         loop.runInBackground(() -> captureResult(call), result -> {
             callInProgress = false;
+            firstFailureMillis = result.value() != null
+                    ? null
+                    : Objects.requireNonNullElse(firstFailureMillis, loop.getMonotonicMillis());
             if (result.value() == null && !result.error().equals(lastError)) {
                 lastError = result.error();
                 LOG.warn("group={} server={}: {}", groupName, serverName, lastError);

@@ -27,6 +27,9 @@ public interface MigrationDriver {
      */
     String describeDisks(ServerInstance instance) throws IOException;
 
+    /** Returns whether a freeze has begun on this host, also under an earlier run of the node, and its thaw has not succeeded. */
+    boolean isFrozen(ServerInstance instance) throws IOException;
+
     void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint) throws IOException;
 
     /** Returns whether all the memory is sent or received, which leaves the machine paused. Throws if the transfer has failed. */

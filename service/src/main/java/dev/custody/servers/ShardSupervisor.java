@@ -156,7 +156,7 @@ public final class ShardSupervisor implements ServerSupervisor {
                 freezeOrders.handleOrder(
                         sender.name(),
                         order,
-                        group == null ? null : group.findInstance(order.server().name()));
+                        group == null ? null : group.findServer(order.server().name()));
             }
             case ServerMessage.FreezeAnswer answer -> freezeOrders.handleAnswer(answer);
             case ServerMessage.ThawOrder order -> freezeOrders.thawServer(order.orderId());

@@ -138,4 +138,9 @@ final class FakeDriver implements ServerDriver {
     public void setStartOrder(String groupName, StartOrder order) {
         startOrder = order;
     }
+
+    @Override
+    public boolean isFrozen(ServerInstance instance) {
+        return false;
+    }
 }

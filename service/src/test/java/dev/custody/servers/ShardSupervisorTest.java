@@ -462,6 +462,19 @@ class ShardSupervisorTest {
                 .isEqualTo(new ServerDriver.StartOrder(Map.of("db", DB.bootOrder()), List.of("storage")));
     }
 
+    @Test
+    void doesNotCountAServerAsRunningOnceItsInspectionsFail() {
+        applyPlan("a", 1, 1, Goal.RUNNING, List.of(DB));
+
+        drivers.get("b").failsInspections = true;
+        scheduler.runFor(Duration.ofSeconds(15));
+
+        assertThat(listConditions()).singleElement().asString().contains("paused", "the monitor does not answer");
+        drivers.get("b").failsInspections = false;
+        scheduler.runFor(SETTLE_DURATION);
+        assertThat(listConditions()).isEmpty();
+    }
+
     private void startRegion(long seed) {
         scheduler = new Scheduler(seed);
         fabric = new NetworkFabric(scheduler);

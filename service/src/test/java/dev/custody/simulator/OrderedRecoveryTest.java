@@ -285,9 +285,20 @@ class OrderedRecoveryTest {
         assertThat(pair.scheduler.getTimeMillis() - startMillis).isLessThan(10_000);
     }
 
-    @Test
-    void bootOrderWaitsForReadiness() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bootOrderWaitsForReadiness(boolean exitsOnce) {
         createTiers(1);
+        if (exitsOnce) {
+            hostsByRegion
+                    .get("south")
+                    .values()
+                    .forEach(host -> host.startListener = host.startListener.andThen(instance -> {
+                        if (listStarts(OTHER).size() == 1) {
+                            pair.scheduler.schedule(Duration.ofSeconds(1), () -> host.killInstance(instance));
+                        }
+                    }));
+        }
         GroupSpec spec = pair.north.awaitDetail(OTHER).spec();
         var second =
                 new ServerSpec("second", 2, SimulatedHost.DRIVER_NAME, Map.of(), Map.of("south", "south-1"), List.of());
@@ -295,8 +306,9 @@ class OrderedRecoveryTest {
                 OTHER, Stream.concat(spec.servers().stream(), Stream.of(second)).toList()));
 
         runJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER));
+        pair.scheduler.runFor(BOOT_DURATION.multipliedBy(2));
 
-        assertThat(listStarts(OTHER))
+        assertThat(listStarts(OTHER).stream().skip(exitsOnce ? 1 : 0))
                 .extracting(Step::server, Step::readyGroups)
                 .containsExactly(tuple("main", Set.of()), tuple("second", Set.of(OTHER)));
     }

@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
@@ -13,6 +14,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.PointSchedule;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerAction;
 import dev.custody.model.ServerSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,13 +33,13 @@ class QuiescedPointTest {
 
     private final PairFixture pair = new PairFixture();
     private final Site north = pair.north;
+    private final Map<String, SimulatedHost> hosts = SimulatedHost.installHosts(north, GROUP_NAME);
     private final List<Freeze> freezes = new ArrayList<>();
     private Duration freezeDelay = Duration.ofSeconds(2);
     private String freezeFailure;
 
     QuiescedPointTest() {
-        SimulatedHost.installHosts(north, GROUP_NAME)
-                .values()
+        hosts.values()
                 .forEach(host -> host.commands.freezeResult = (instance, thawSignal) -> {
                     boolean isSlow = instance.serverName().equals("slow");
                     Duration delay = isSlow ? freezeDelay : Duration.ZERO;
@@ -115,6 +117,32 @@ class QuiescedPointTest {
         assertThat(points.subList(0, 4)).allMatch(point -> Boolean.TRUE.equals(point.quiesced()));
         assertThat(freezes.size() / 2).isBetween(4, 5);
         assertThat(points).anyMatch(point -> point.quiesced() == null);
+    }
+
+    @Test
+    void restartDuringTheFreezeThawsTheServerAndFailsTheQuiescence() {
+        freezeDelay = Duration.ofSeconds(6);
+        hosts.values().forEach(host -> host.ignoresStop = true);
+        hosts.values().forEach(host -> host.stopGrace = Duration.ofMinutes(1));
+        var migrations = new MigrationFixture(north);
+        GroupRequest.ChangeServer restart = migrations.createRequest(ServerAction.RESTART, null);
+        pair.scheduler.schedule(Duration.ofSeconds(2), () -> migrations.sendRequest(restart));
+
+        assertThat(createPoint().reason()).isEqualTo(RefusalReason.NOT_QUIESCED);
+
+        assertThat(freezes)
+                .filteredOn(freeze -> freeze.serverName().equals("fast"))
+                .singleElement()
+                .matches(freeze -> freeze.thawMillis().getNow(Long.MAX_VALUE) < freeze.frozenMillis() + 4_000);
+    }
+
+    @Test
+    void doesNotFreezeAServerThatIsStopping() {
+        hosts.values().forEach(host -> host.ignoresStop = true);
+        hosts.values().forEach(host -> host.stopGrace = Duration.ofMinutes(1));
+        new MigrationFixture(north).changeServer(ServerAction.RESTART, null);
+
+        assertThat(createPoint().message()).contains("server fast was not frozen: it is stopping");
     }
 
     private CommandResult createPoint() {

@@ -132,6 +132,21 @@ final class ServerHandoverTest {
         assertThat(hosts.values()).allMatch(host -> host.listAdoptedInstances().isEmpty());
     }
 
+    @Test
+    void migrationWaitsForTheThawAndFailsWithoutOne() {
+        SimulatedHost source = startMachine().get(sourceName);
+        source.isThawPending = true;
+
+        migrations.changeServer(MIGRATE, targetName);
+        assertThat(migrations.awaitRunningServer().handover().reason()).contains("freeze has not ended");
+
+        migrations.changeServer(MIGRATE, targetName);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(migrations.readServer().handover().phase()).isEqualTo(Phase.PENDING);
+        source.isThawPending = false;
+        assertThat(migrations.awaitRunningServer().host()).isEqualTo(targetName);
+    }
+
     private Map<String, SimulatedHost> startMachine() {
         Map<String, SimulatedHost> hosts = SimulatedHost.installHosts(north, GROUP_NAME);
         pair.restartRegion(north, _ -> {});

@@ -33,6 +33,7 @@ final class SimulatedHost implements ServerDriver {
 
     boolean ignoresStop;
     boolean failsTransfers;
+    boolean isThawPending;
     int bootCount;
     UUID driverDigest = new UUID(1, 1);
 
@@ -222,5 +223,10 @@ final class SimulatedHost implements ServerDriver {
     @Override
     public void setStartOrder(String groupName, StartOrder order) {
         // No simulated host shuts down.
+    }
+
+    @Override
+    public boolean isFrozen(ServerInstance instance) {
+        return isThawPending;
     }
 }

@@ -32,6 +32,7 @@ final class GroupFreeze {
     private final Consumer<@Nullable String> task;
     private final long startMillis;
     private final long ownersLogIndex;
+    private final long stopsLogIndex;
     private final GroupSpec spec;
     private final Map<String, String> failuresByServer = new TreeMap<>();
     private final List<Runnable> thaws = new ArrayList<>();
@@ -44,12 +45,13 @@ final class GroupFreeze {
         this.task = task;
         startMillis = context.getLoop().getMonotonicMillis();
         ownersLogIndex = context.getProposed().getOwners().getLogIndex();
+        stopsLogIndex = context.getProposed().getServerStops().getLogIndex();
         spec = getSpec();
     }
 
     void startFreeze(ServerControl servers, WriteRestriction restriction) {
         for (ServerSpec server : spec.servers()) {
-            String obstacle = findObstacle(server, restriction);
+            String obstacle = findObstacle(server, servers.getHost(server, context.getProposed()), restriction);
             failuresByServer.put(server.name(), requireNonNullElse(obstacle, "its freeze timed out"));
             if (obstacle == null) {
                 pendingCount++;
@@ -60,13 +62,18 @@ final class GroupFreeze {
     }
 
     /** A freeze that waits for held writes could complete after its thaw, and a migration would leave the thaw on the wrong host. */
-    private @Nullable String findObstacle(ServerSpec server, WriteRestriction restriction) {
+    private @Nullable String findObstacle(ServerSpec server, String host, WriteRestriction restriction) {
         Handover handover = context.getProposed().getHandovers().findHandover(server.name());
         if (server.driver() == null) {
             return "it has no driver";
         }
         if (restriction != WriteRestriction.NONE && restriction != WriteRestriction.PACED) {
             return "its writes are held";
+        }
+        if (context.getProposed().getServerStops().getStops().values().stream()
+                .anyMatch(stop ->
+                        stop.serverName().equals(server.name()) && stop.host().equals(host))) {
+            return "it is stopping";
         }
         return handover != null && handover.hasPhase(HandoverStatus.Phase.PENDING) ? "it is being migrated" : null;
     }
@@ -97,6 +104,7 @@ final class GroupFreeze {
             return "server %s was not frozen: %s".formatted(serverName, failuresByServer.get(serverName));
         }
         return context.getProposed().getOwners().getLogIndex() == ownersLogIndex
+                        && context.getProposed().getServerStops().getLogIndex() == stopsLogIndex
                         && getSpec().servers().equals(spec.servers())
                 ? null
                 : "a server started, stopped or changed during the freeze";

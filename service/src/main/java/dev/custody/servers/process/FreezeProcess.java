@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,20 @@ import org.slf4j.LoggerFactory;
 record FreezeProcess(
         FreezeDefinition definition, ProcessRecordStore store, ServerInstance instance, Map<String, String> variables) {
     private static final Logger LOG = LoggerFactory.getLogger(FreezeProcess.class);
+
+    private static final String LOCK_SUFFIX = ".freeze-lock";
+
+    /** The script holds its lock until the thaw has succeeded. Java's own file locks do not see one of flock(2). */
+    static boolean isRunning(ProcessRecordStore store, ServerInstance instance) throws IOException {
+        Path lockFile = store.getServerFile(instance, LOCK_SUFFIX);
+        return Files.exists(lockFile)
+                && new ProcessBuilder("flock", "--nonblock", lockFile.toString(), "true")
+                                .start()
+                                .onExit()
+                                .join()
+                                .exitValue()
+                        != 0;
+    }
 
     /** Blocks until the server is thawed. {@code result} gets the reason if it was not frozen. */
     void runFreeze(CompletableFuture<Optional<String>> result, CompletableFuture<?> thawSignal) {
@@ -55,7 +70,7 @@ record FreezeProcess(
                     "-c",
                     new String(script.readAllBytes(), UTF_8),
                     "custody-freeze",
-                    store.getServerFile(instance, ".freeze-lock").toString(),
+                    store.getServerFile(instance, LOCK_SUFFIX).toString(),
                     Long.toString(ServerSupervisor.FREEZE_TIMEOUT.toSeconds()),
                     Integer.toString(definition.freezeCommand().size())));
             command.addAll(definition.freezeCommand());

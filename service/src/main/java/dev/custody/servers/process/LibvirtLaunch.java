@@ -57,16 +57,15 @@ record LibvirtLaunch(LibvirtTemplate template, ServerInstance instance, QemuMoni
     /** QEMU has libvirt's working directory, so a link shortens the path of {@code gatewaySocket}. The monitor's directory must exist. */
     void writeFiles(ServerSpec server, URI gateway, Path gatewaySocket, Path workingDirectory, boolean isIncoming)
             throws IOException {
-        Path gatewayLink = Files.createSymbolicLink(
-                resolveFile(GATEWAY_LINK),
-                workingDirectory.resolve(gatewaySocket).normalize());
+        Path gatewayLink = ensureGatewayLink(monitor, workingDirectory.resolve(gatewaySocket));
         List<String> arguments = new ArrayList<>(QemuArguments.createLibvirtArguments(
                 instance,
                 server,
                 gateway,
                 gatewayLink,
                 monitor.socket(),
-                template.hasSerialPort() ? null : workingDirectory));
+                template.hasSerialPort() ? null : workingDirectory,
+                template.bootsFromDisk()));
         arguments.addAll(List.of(
                 "-chardev", "file,id=custody-liveness,path=" + QemuArguments.escapePath(resolveFile(LIVENESS_FILE))));
         if (isIncoming) {
@@ -74,6 +73,15 @@ record LibvirtLaunch(LibvirtTemplate template, ServerInstance instance, QemuMoni
         }
         Files.writeString(
                 resolveFile(DOMAIN_FILE), template.createDomain(instance, MachineSpec.parseServer(server), arguments));
+    }
+
+    /** A cleaner of the temporary directory may have deleted the link of a running machine, which needs it to reconnect. */
+    static Path ensureGatewayLink(QemuMonitor monitor, Path gatewaySocket) throws IOException {
+        Path link = monitor.socket().resolveSibling(GATEWAY_LINK);
+        if (!Files.exists(monitor.socket().getParent())) {
+            monitor.createDirectory();
+        }
+        return Files.isSymbolicLink(link) ? link : Files.createSymbolicLink(link, gatewaySocket.normalize());
     }
 
     private Path resolveFile(String name) {

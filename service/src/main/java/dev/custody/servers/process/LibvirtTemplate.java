@@ -53,6 +53,12 @@ public record LibvirtTemplate(String xml) {
                         !listDevices(document.getDocumentElement(), name).isEmpty());
     }
 
+    /** Returns whether the template leaves the first position in the boot order to a disk. */
+    boolean bootsFromDisk() {
+        Node firstBoot = parseXml(xml).getElementsByTagName("boot").item(0);
+        return firstBoot == null || ((Element) firstBoot).getAttribute("dev").equals("hd");
+    }
+
     /** The UUID and the missing MAC addresses derive from the domain's name, so the guest has the same ones on every host. */
     String createDomain(ServerInstance instance, MachineSpec machine, List<String> qemuArguments) {
         Document document = parseXml(xml);
@@ -67,6 +73,7 @@ public record LibvirtTemplate(String xml) {
         if (machine.cpuCount() != null) {
             replaceChild(domain, "vcpu", machine.cpuCount().toString());
         }
+        excludeTemplateDisksFromBoot(domain);
         List<Element> interfaces = listDevices(domain, "interface");
         for (int index = 0; index < interfaces.size(); index++) {
             if (listChildren(interfaces.get(index), "mac").isEmpty()) {
@@ -92,6 +99,19 @@ public record LibvirtTemplate(String xml) {
         variable.setAttribute("name", ServerEnvironment.INSTANCE_ID);
         variable.setAttribute("value", instance.instanceId().toString());
         return formatXml(document);
+    }
+
+    /** The boot device "hd", which is the default, would give the first index to a disk of the template. A floppy keeps the others' positions. */
+    private static void excludeTemplateDisksFromBoot(Element domain) {
+        boolean hasBootOrder = domain.getElementsByTagName("boot").getLength() > 0;
+        for (Element system : listChildren(domain, "os")) {
+            if (!hasBootOrder) {
+                replaceChild(system, "boot", "").setAttribute("dev", "hd");
+            }
+            listChildren(system, "boot").stream()
+                    .filter(boot -> boot.getAttribute("dev").equals("hd"))
+                    .forEach(boot -> boot.setAttribute("dev", "fd"));
+        }
     }
 
     private static UUID deriveId(String text) {

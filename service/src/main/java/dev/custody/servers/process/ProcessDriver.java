@@ -48,6 +48,7 @@ public final class ProcessDriver implements ServerDriver {
     private final List<ServerInstance> adoptedInstances = new ArrayList<>();
     private final Map<String, Duration> lastStopGraces = new ConcurrentHashMap<>();
     private final Map<UUID, Long> adoptedMigrationIndexes = new HashMap<>();
+    private final Map<UUID, QemuTransferControl> transferControls = new ConcurrentHashMap<>();
     private final ShutdownOrder shutdownOrder = new ShutdownOrder(System::nanoTime);
     private final ProcessScanner scanner = new ProcessScanner();
 
@@ -197,7 +198,16 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint)
             throws IOException {
-        getMigration(instance).sendMemory(migrationIndex, endpoint);
+        QemuMigration migration = getMigration(instance);
+        if (!transferControls.containsKey(instance.instanceId())) {
+            transferControls.put(instance.instanceId(), QemuTransferControl.connect(migration.monitor()));
+        }
+        migration.sendMemory(migrationIndex, endpoint);
+    }
+
+    @Override
+    public boolean isFrozen(ServerInstance instance) throws IOException {
+        return FreezeProcess.isRunning(store, instance);
     }
 
     @Override
@@ -209,6 +219,11 @@ public final class ProcessDriver implements ServerDriver {
     /** The next inspection finds a machine that has exited. */
     @Override
     public boolean resumeInstance(ServerInstance instance) throws IOException {
+        try (QemuTransferControl control = transferControls.remove(instance.instanceId())) {
+            if (control != null) {
+                control.abortTransfer();
+            }
+        }
         ProcessRecord record = getRecord(instance);
         return record.findLiveLeader() == null
                 || findMonitor(record) == null
@@ -328,6 +343,10 @@ public final class ProcessDriver implements ServerDriver {
         knownProcesses.remove(instance.instanceId());
         powerSignalNanos.remove(instance.instanceId());
         shutdownOrder.removeInstance(instance);
+        QemuTransferControl control = transferControls.remove(instance.instanceId());
+        if (control != null) {
+            control.close();
+        }
         return State.EXITED;
     }
 
@@ -421,6 +440,11 @@ public final class ProcessDriver implements ServerDriver {
         records.putIfAbsent(record.instance().instanceId(), record);
         adoptedInstances.add(record.instance());
         QemuMonitor monitor = findMonitor(record);
+        if (monitor != null) {
+            Path workingDirectory = store.getWorkingDirectory(record.instance());
+            LibvirtLaunch.ensureGatewayLink(
+                    monitor, workingDirectory.resolve(gatewaySocket.formatClientPath(workingDirectory)));
+        }
         Long migrationIndex = monitor == null ? null : new QemuMigration(monitor).readIndex();
         if (migrationIndex != null) {
             adoptedMigrationIndexes.put(record.instance().instanceId(), migrationIndex);

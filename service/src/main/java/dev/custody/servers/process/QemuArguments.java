@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class QemuArguments {
 
     private static final int DISKS_PER_BRIDGE = 30;
 
+    /** Above the boot indexes that libvirt gives to the devices of a template. */
+    private static final int LATE_BOOT_INDEX = 1000;
+
     private QemuArguments() {}
 
     /** Names hold no comma, so they cannot add a property to an option. Other text is escaped, or passed as JSON. */
@@ -37,6 +41,7 @@ final class QemuArguments {
         List<String> arguments = new ArrayList<>(
                 List.of("-name", instance.groupName() + "/" + instance.serverName(), "-display", "none"));
         arguments.addAll(createMonitor(monitorSocket));
+        arguments.addAll(createMonitor(QemuTransferControl.getSocket(monitorSocket)));
         arguments.addAll(createMonitor(Path.of(instance.serverName() + ".qmp")));
         arguments.addAll(createConsole(instance, Path.of("")));
         MachineSpec machine = MachineSpec.parseServer(server);
@@ -47,7 +52,13 @@ final class QemuArguments {
             arguments.addAll(List.of("-smp", machine.cpuCount().toString()));
         }
         arguments.addAll(createDisks(
-                instance, server, gateway, gatewaySocket, MAX_ROOT_BUS_DISK_COUNT, QemuArguments::formatProperties));
+                instance,
+                server,
+                gateway,
+                gatewaySocket,
+                MAX_ROOT_BUS_DISK_COUNT,
+                diskIndex -> diskIndex + 1,
+                QemuArguments::formatProperties));
         return arguments;
     }
 
@@ -61,13 +72,21 @@ final class QemuArguments {
             URI gateway,
             Path gatewaySocket,
             Path monitorSocket,
-            @Nullable Path consoleDirectory) {
+            @Nullable Path consoleDirectory,
+            boolean bootsFromDisk) {
         List<String> arguments = new ArrayList<>(createMonitor(monitorSocket));
+        arguments.addAll(createMonitor(QemuTransferControl.getSocket(monitorSocket)));
         if (consoleDirectory != null) {
             arguments.addAll(createConsole(instance, consoleDirectory));
         }
         arguments.addAll(createDisks(
-                instance, server, gateway, gatewaySocket, MAX_LIBVIRT_ROOT_BUS_DISK_COUNT, ObjectNode::toString));
+                instance,
+                server,
+                gateway,
+                gatewaySocket,
+                MAX_LIBVIRT_ROOT_BUS_DISK_COUNT,
+                diskIndex -> diskIndex == 0 && bootsFromDisk ? 1 : LATE_BOOT_INDEX + diskIndex,
+                ObjectNode::toString));
         return arguments;
     }
 
@@ -99,6 +118,7 @@ final class QemuArguments {
             URI gateway,
             Path gatewaySocket,
             int maxRootBusCount,
+            IntUnaryOperator getBootIndex,
             Function<ObjectNode, String> formatDevice) {
         List<String> arguments = new ArrayList<>();
         Map<String, String> serialsByDisk = MachineSpec.deriveSerials(server);
@@ -114,7 +134,7 @@ final class QemuArguments {
                     .put("driver", "virtio-blk-pci")
                     .put("drive", nodeName)
                     .put("serial", serialsByDisk.get(diskName))
-                    .put("bootindex", diskIndex + 1);
+                    .put("bootindex", getBootIndex.applyAsInt(diskIndex));
             List<ObjectNode> devices =
                     diskNames.size() > maxRootBusCount ? addBridge(device, diskIndex) : List.of(device);
             devices.forEach(added -> arguments.addAll(List.of("-device", formatDevice.apply(added))));

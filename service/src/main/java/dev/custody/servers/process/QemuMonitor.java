@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -83,11 +84,15 @@ record QemuMonitor(Path socket) {
     }
 
     JsonNode runCommand(String command, Map<String, ?> arguments) throws IOException {
-        var exchange = new FutureTask<>(() -> sendCommands(
-                socket, List.of(new Command("qmp_capabilities", Map.of()), new Command(command, arguments))));
+        List<Command> commands = List.of(new Command("qmp_capabilities", Map.of()), new Command(command, arguments));
+        return runWithTimeout(command, () -> sendCommands(socket, commands)).path("return");
+    }
+
+    <T> T runWithTimeout(String command, Callable<T> task) throws IOException {
+        var exchange = new FutureTask<>(task);
         Thread.startVirtualThread(exchange);
         try {
-            return exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).path("return");
+            return exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException | InterruptedException exception) {
             // The interrupt closes the channel.
             exchange.cancel(true);
@@ -96,17 +101,32 @@ record QemuMonitor(Path socket) {
         }
     }
 
-    /** Returns the last reply. The greeting and events are skipped. */
+    /** Returns the messages that follow the greeting. */
+    static MappingIterator<JsonNode> readGreeting(SocketChannel channel) throws IOException {
+        MappingIterator<JsonNode> messages =
+                MAPPER.readerFor(JsonNode.class).readValues(Channels.newInputStream(channel));
+        var _ = messages.nextValue();
+        return messages;
+    }
+
+    /** Returns the reply to {@code command}. Events are skipped. */
+    static JsonNode exchangeMessage(SocketChannel channel, MappingIterator<JsonNode> messages, Object command)
+            throws IOException {
+        Channels.newOutputStream(channel).write(MAPPER.writeValueAsBytes(command));
+        JsonNode message;
+        do {
+            message = messages.nextValue();
+        } while (message.has("event"));
+        return message;
+    }
+
+    /** Returns the last reply. */
     private static JsonNode sendCommands(Path socket, List<Command> commands) throws IOException {
         try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socket))) {
-            MappingIterator<JsonNode> messages =
-                    MAPPER.readerFor(JsonNode.class).readValues(Channels.newInputStream(channel));
-            JsonNode message = messages.nextValue();
+            MappingIterator<JsonNode> messages = readGreeting(channel);
+            JsonNode message = MAPPER.missingNode();
             for (Command command : commands) {
-                Channels.newOutputStream(channel).write(MAPPER.writeValueAsBytes(command));
-                do {
-                    message = messages.nextValue();
-                } while (message.has("event"));
+                message = exchangeMessage(channel, messages, command);
                 if (!message.has("return")) {
                     throw new IOException("command=%s failed: %s".formatted(command.execute(), message));
                 }

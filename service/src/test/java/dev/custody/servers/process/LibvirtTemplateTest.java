@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LibvirtTemplateTest {
@@ -52,6 +53,23 @@ class LibvirtTemplateTest {
         assertThatThrownBy(() -> new LibvirtTemplate(xml))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageStartingWith("template ");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        # bootElements                           | bootsFromDisk | expectedDevices
+        ''                                       | true          | fd
+        <boot dev="hd"/><boot dev="network"/>    | true          | fd network
+        <boot dev="cdrom"/><boot dev="hd"/>      | false         | cdrom fd
+        """)
+    void givesNoBootIndexToTheTemplatesDisks(String bootElements, boolean bootsFromDisk, String expectedDevices) {
+        var template = new LibvirtTemplate("<domain><os>%s</os></domain>".formatted(bootElements));
+
+        String domain = template.createDomain(createInstance("db"), MACHINE, List.of());
+
+        assertThat(template.bootsFromDisk()).isEqualTo(bootsFromDisk);
+        assertThat(Pattern.compile("dev=\"(\\w+)\"").matcher(domain).results().map(match -> match.group(1)))
+                .containsExactly(expectedDevices.split(" ", -1));
     }
 
     private static List<String> listIdentifiers(String serverName) {

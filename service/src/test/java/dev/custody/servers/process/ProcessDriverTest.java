@@ -422,6 +422,19 @@ class ProcessDriverTest {
                 .hasMessageContaining("the host is shutting down");
     }
 
+    @Test
+    void recreatesTheGatewayLinkOfAnAdoptedMachine() throws IOException {
+        startSessionLeader(openDriver("sleep", "60"));
+        Path monitorSocket = dataDirectory.resolve("cleaned/qmp");
+        new ProcessRecordStore(dataDirectory)
+                .createRecord(instance, new ProcessRecord.Driver(1000, monitorSocket.toString()));
+
+        openDriver("false");
+
+        assertThat(Files.readSymbolicLink(monitorSocket.resolveSibling("nbd.sock")))
+                .isEqualTo(dataDirectory.resolve("gateway/nbd.sock"));
+    }
+
     private long startSessionLeader(ProcessDriver driver) throws IOException {
         driver.startInstance(instance, createServer(Map.of()));
         long pid = listPids().getFirst();
