@@ -79,6 +79,14 @@ final class GroupCreator {
         });
     }
 
+    /** Blocks until the caches are current, and every placement is fenced. */
+    void awaitFence() {
+        callOnExecutor(() -> {
+            refreshState();
+            return true;
+        });
+    }
+
     /** See {@link Maintenance#allowGroupCreation}. */
     boolean allowGroupCreation(Set<String> lostNodes, boolean dryRun, Supplier<@Nullable Integer> checkChange) {
         boolean isWaiting = callOnExecutor(() -> {

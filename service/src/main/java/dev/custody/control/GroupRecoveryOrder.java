@@ -145,18 +145,14 @@ record GroupRecoveryOrder(
     private List<Attempt> startAttempts(List<String> groupNames) {
         List<String> storageNodes = caches.listStorageNodes();
         // A survey waits for its timeout if a node is dead.
-        List<String> liveLostNodes = caches.listNodes().stream()
-                .filter(node -> acceptDataLoss && node.live() && lostNodes.contains(node.name()))
-                .map(NodeStatus::name)
-                .toList();
+        List<String> runningNodes = List.copyOf(caches.liveNodes().getValues().keySet());
         List<Attempt> attempts = new ArrayList<>();
         for (String groupName : groupNames) {
             Placement placement = caches.placements().getValues().get(groupName);
             if (placement != null) {
                 var recovery = new GroupRecovery(placement, storageNodes, lostNodes);
                 if (recovery.isApplicable()) {
-                    List<String> nodeNames = new ArrayList<>(recovery.listSurveyedNodes());
-                    nodeNames.addAll(liveLostNodes);
+                    List<String> nodeNames = recovery.listSurveyedNodes(runningNodes);
                     attempts.add(new Attempt(
                             groupName, placement.term(), recovery, surveyor.surveyCopies(placement, nodeNames)));
                 }

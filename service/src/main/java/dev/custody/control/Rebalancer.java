@@ -23,6 +23,7 @@ final class Rebalancer implements ControllerListener {
     private final CuratorFramework curator;
     private final RegionCaches caches;
     private final StorageReportReader reportReader;
+    private final RecoveryFence fence;
     private final Duration repairDelay;
     private final UnaccountedBytesMeter unaccountedBytesMeter = new UnaccountedBytesMeter();
     private final GrowthMeter growthMeter = new GrowthMeter();
@@ -38,7 +39,13 @@ final class Rebalancer implements ControllerListener {
     /** The last input that needed no change. Racks of unequal size make planning slow, since loads never even out. */
     private PlanningRound.@Nullable Input stableInput;
 
-    Rebalancer(CuratorFramework curator, RegionCaches caches, StorageReportReader reportReader, Duration repairDelay) {
+    Rebalancer(
+            CuratorFramework curator,
+            RegionCaches caches,
+            StorageReportReader reportReader,
+            RecoveryFence fence,
+            Duration repairDelay) {
+        this.fence = fence;
         this.reportReader = reportReader;
         this.curator = curator;
         this.caches = caches;
@@ -102,6 +109,10 @@ final class Rebalancer implements ControllerListener {
         }
 
         for (Placement change : changes) {
+            Long generation = fence.findConfirmedGeneration();
+            if (generation == null || change.recovery().generation() < generation) {
+                continue;
+            }
             handle.setData(
                     Znodes.getGroupPath(change.groupName()),
                     Znodes.CBOR.encode(change),

@@ -1,19 +1,28 @@
 package dev.custody.control;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.control.ensemble.History;
 import dev.custody.control.ensemble.RecoveryIds;
 import dev.custody.model.Placement;
 import dev.custody.replication.GroupRecovery;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Marks each placement that predates the latest {@code region recover}, which may have rolled it back. Every node does so
- * before it opens its replicas, and after each reconnection.
+ * before it opens its replicas, and after each reconnection. Until then no node changes such a placement, or acts on a change.
  */
 final class RecoveryFence {
     private static final int PLACEMENTS_PER_TRANSACTION = 100;
@@ -22,6 +31,14 @@ final class RecoveryFence {
     private final RegionCaches caches;
     private volatile boolean isGenerationOutdated = true;
     private volatile long generation;
+
+    /** Counts the changes of the connection's state, any of which may hide a recovery. */
+    private final AtomicLong connectionNumber = new AtomicLong();
+
+    private final AtomicReference<ConfirmedGeneration> confirmedGeneration =
+            new AtomicReference<>(new ConfirmedGeneration(-1, 0));
+
+    private record ConfirmedGeneration(long connectionNumber, long generation) {}
 
     RecoveryFence(CuratorFramework curator, RegionCaches caches) {
         this.curator = curator;
@@ -33,11 +50,38 @@ final class RecoveryFence {
         return generation;
     }
 
-    void recordReconnection() {
-        isGenerationOutdated = true;
+    /** Returns the generation of the present connection, or null until the store has named it. It does not block. */
+    @Nullable
+    Long findConfirmedGeneration() {
+        ConfirmedGeneration confirmed = requireNonNull(confirmedGeneration.get());
+        return confirmed.connectionNumber() == connectionNumber.get() ? confirmed.generation() : null;
     }
 
-    /** Like {@link #fencePlacements}, for a caller that may have overtaken {@link #recordReconnection}. */
+    /** Asks for the generation at once, because failovers wait for it and must not wait for the reload of all placements. */
+    void recordConnectionChange() {
+        long number = connectionNumber.incrementAndGet();
+        isGenerationOutdated = true;
+        ZooKeeper handle = StoreClient.findConnectedHandle(curator);
+        if (handle != null) {
+            handle.setData(
+                    Znodes.REGION,
+                    new byte[0],
+                    -1,
+                    (code, _, _, stat) -> {
+                        if (code == Code.OK.intValue()) {
+                            confirmGeneration(number, stat);
+                        }
+                    },
+                    null);
+        }
+    }
+
+    /** Returns whether {@code placement} was stored after a recovery by a node that did not know of it. */
+    static boolean isUnfencedChange(Placement placement, long modificationZxid) {
+        return placement.recovery().generation() < History.extractGeneration(modificationZxid);
+    }
+
+    /** Like {@link #fencePlacements}, for a caller that may have overtaken {@link #recordConnectionChange}. */
     void refreshFence() {
         isGenerationOutdated = true;
         fencePlacements();
@@ -65,8 +109,16 @@ final class RecoveryFence {
 
     /** Only a new write's zxid is sure to have the present epoch. */
     private long fetchGeneration() {
+        long number = connectionNumber.get();
         Stat stat = StoreClient.callStore(() -> curator.setData().forPath(Znodes.REGION));
+        confirmGeneration(number, stat);
         return History.extractGeneration(stat.getMzxid());
+    }
+
+    private void confirmGeneration(long number, Stat stat) {
+        confirmedGeneration.accumulateAndGet(
+                new ConfirmedGeneration(number, History.extractGeneration(stat.getMzxid())),
+                BinaryOperator.maxBy(Comparator.comparingLong(ConfirmedGeneration::connectionNumber)));
     }
 
     /** The first node's ID of each generation stays. */

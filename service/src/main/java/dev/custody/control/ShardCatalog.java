@@ -39,6 +39,7 @@ final class ShardCatalog implements Catalog {
     private final CuratorFramework curator;
     private final RegionCaches caches;
     private final GroupCreator groupCreator;
+    private final RecoveryFence fence;
     private final StopOrder stopOrder;
     private final FailingDisks failingDisks;
     private final Map<UUID, Placement> placements = new LinkedHashMap<>();
@@ -61,6 +62,7 @@ final class ShardCatalog implements Catalog {
             CuratorFramework curator,
             RegionCaches caches,
             GroupCreator groupCreator,
+            RecoveryFence fence,
             StopOrder stopOrder,
             FailingDisks failingDisks) {
         this.shardIndex = shardIndex;
@@ -68,6 +70,7 @@ final class ShardCatalog implements Catalog {
         this.curator = curator;
         this.caches = caches;
         this.groupCreator = groupCreator;
+        this.fence = fence;
         this.stopOrder = stopOrder;
         this.failingDisks = failingDisks;
     }
@@ -77,6 +80,10 @@ final class ShardCatalog implements Catalog {
         cache.addListener((groupName, placement) -> {
             if (placement != null) {
                 placedNames.add(groupName);
+                if (RecoveryFence.isUnfencedChange(
+                        placement, cache.getModificationZxid(Znodes.getGroupPath(groupName)))) {
+                    return;
+                }
             }
             if (Shards.getShardIndex(Names.deriveGroupId(groupName)) == shardIndex) {
                 loop.execute(() -> acceptPlacement(groupName, placement));
@@ -99,6 +106,11 @@ final class ShardCatalog implements Catalog {
         var _ = caches.placements()
                 .synchronizeValues()
                 .whenComplete((_, failure) -> loop.execute(() -> callback.accept(failure == null)));
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return caches.getRegionState().featureLevel();
     }
 
     @Override
@@ -162,9 +174,14 @@ final class ShardCatalog implements Catalog {
 
     private void sendProposal(Placement proposal) {
         ZooKeeper handle = StoreClient.findConnectedHandle(curator);
+        Long generation = fence.findConfirmedGeneration();
         // While the region stops, a node that exits first must stay in the in-sync sets.
-        if (handle == null || stopOrder.isReceived()) {
+        if (handle == null || generation == null || stopOrder.isReceived()) {
             scheduleResend(proposal);
+            return;
+        } else if (proposal.recovery().generation() < generation) {
+            // The fence supersedes this version. The task keeps a long queue of such proposals from recursing.
+            loop.execute(() -> handleResult(proposal, Code.BADVERSION));
             return;
         }
         handle.setData(

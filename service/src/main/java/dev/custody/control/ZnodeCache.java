@@ -73,6 +73,11 @@ final class ZnodeCache<T> {
         return Collections.unmodifiableSortedMap(values);
     }
 
+    /** Returns the zxid of the cached value's write, or 0 without a value. */
+    long getModificationZxid(String path) {
+        return modificationZxidByPath.getOrDefault(path, 0L);
+    }
+
     /** Calls {@code listener}, which must not block, with every value and then with each change; null is a deletion. */
     synchronized void addListener(BiConsumer<String, @Nullable T> listener) {
         listeners.add(listener);

@@ -252,7 +252,7 @@ record ZooKeeperMaintenance(
             @Nullable Map<String, String> confirmedRisks,
             boolean dryRun) {
         QuorumBarrier.awaitCommittedWrites(curator);
-        caches.synchronizeAll();
+        groupCreator.awaitFence();
         for (String nodeName : lostNodes) {
             if (!caches.nodes().getValues().containsKey(nodeName)
                     && countReplicas(nodeName) == 0

@@ -128,8 +128,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
             caches.synchronizeAll();
         });
         curator.getConnectionStateListenable().addListener((_, state) -> {
+            fence.recordConnectionChange();
             if (state.isConnected()) {
-                fence.recordReconnection();
                 sessionWorker.execute(this::publishNode);
                 sessionWorker.execute(reporter::recordReconnection);
                 placementWorker.execute(fence::fencePlacements);
@@ -137,13 +137,13 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         });
         sessionWorker.scheduleRepeatedly(PUBLISH_INTERVAL, this::publishNode);
         sessionWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, reporter::publishReport);
-        fence.recordReconnection();
+        fence.recordConnectionChange();
         placementWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, fence::fencePlacements);
     }
 
     /** Makes this node a candidate. As the controller, it replaces nodes that are absent for {@code repairDelay}. */
     public void startElection(Duration repairDelay) {
-        Rebalancer rebalancer = new Rebalancer(curator, caches, reportReader, repairDelay);
+        Rebalancer rebalancer = new Rebalancer(curator, caches, reportReader, fence, repairDelay);
         election.addListener(rebalancer);
         placementWorker.scheduleRepeatedly(Rebalancer.ROUND_INTERVAL, rebalancer::runRound);
         placementWorker.scheduleRepeatedly(UsageStore.CHECK_INTERVAL, () -> {
@@ -173,7 +173,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
     public Catalog createCatalog(int shardIndex, EventLoop loop) {
         ShardCatalog catalog =
-                new ShardCatalog(shardIndex, loop, curator, caches, groupCreator, stopOrder, failingDisks);
+                new ShardCatalog(shardIndex, loop, curator, caches, groupCreator, fence, stopOrder, failingDisks);
         catalog.followCache(caches.placements());
         return catalog;
     }

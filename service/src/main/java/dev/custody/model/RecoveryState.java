@@ -2,9 +2,12 @@ package dev.custody.model;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation the number of the latest {@code region recover} that the placement accounts for
  * @param phase what the next log comparison must do
  * @param acceptedPosition the end of the log from which a recovery continues, until two members hold it
- * @param gaps the latest log comparisons, oldest first
+ * @param gaps the positions that the history provably lacks or no longer records. The latest log comparison is the last
  * @param keptTerms the term of each node whose copy is kept, because it may be the only holder of committed entries
  * @param abandonedTerms for each node, the term below which an operator has given up its entries
  */
@@ -25,8 +28,6 @@ public record RecoveryState(
         @Stored("keptTerms") Map<String, Long> keptTerms,
         @Stored("abandonedTerms") Map<String, Long> abandonedTerms) {
     public static final RecoveryState NONE = new RecoveryState(0, Phase.NORMAL, null, List.of(), Map.of(), Map.of());
-
-    private static final int MAX_ORDINARY_GAP_COUNT = 4;
 
     /** The recovery that awaits a log comparison. */
     public enum Phase {
@@ -55,6 +56,13 @@ public record RecoveryState(
             @Stored("followsRecovery") boolean followsRecovery) {
         public boolean containsPosition(LogPosition position) {
             return position.isAfter(lastPosition) && position.term() < resumedTerm;
+        }
+
+        private Gap mergeWith(Gap next) {
+            return new Gap(
+                    lastPosition.isAfter(next.lastPosition) ? next.lastPosition : lastPosition,
+                    next.resumedTerm,
+                    followsRecovery || next.followsRecovery);
         }
     }
 
@@ -97,17 +105,44 @@ public record RecoveryState(
         return new RecoveryState(generation, phase, acceptedPosition, gaps, kept, abandoned);
     }
 
-    /** Records that the log of {@code winnerName}, which ends at {@code lastPosition}, is the history from now on. */
-    public RecoveryState recordComparison(String winnerName, LogPosition lastPosition, long resumedTerm) {
+    public boolean hasGapAt(LogPosition position) {
+        return gaps.stream().anyMatch(gap -> gap.containsPosition(position));
+    }
+
+    /** Prefers the gaps that a comparison's winner has stored, because the placement may have forgotten its history. */
+    public RecoveryState adoptGaps(List<Gap> winnerGaps) {
+        long lastTerm = winnerGaps.stream().mapToLong(Gap::resumedTerm).max().orElse(0);
+        return withGaps(Stream.concat(winnerGaps.stream(), gaps.stream().filter(gap -> gap.resumedTerm() > lastTerm))
+                .toList());
+    }
+
+    /** Records that the history has no term between {@code lastTerm} and {@code resumedTerm}. */
+    public RecoveryState skipTerms(long lastTerm, long resumedTerm) {
+        var gap = new Gap(new LogPosition(lastTerm, Long.MAX_VALUE), resumedTerm, true);
+        return withGaps(Stream.concat(Stream.of(gap), gaps.stream()).toList());
+    }
+
+    /**
+     * Records that the log of {@code winnerName}, which ends at {@code lastPosition}, is the history from now on. Above
+     * {@code maxGapCount} the oldest gaps are merged, so a copy that ends between them is kept.
+     */
+    public RecoveryState recordComparison(
+            String winnerName, LogPosition lastPosition, long resumedTerm, int maxGapCount) {
+        Predicate<Gap> isSuperseded = gap -> gap.resumedTerm() > lastPosition.term();
+        boolean followsRecovery =
+                phase != Phase.NORMAL || gaps.stream().filter(isSuperseded).anyMatch(Gap::followsRecovery);
         List<Gap> newGaps = new ArrayList<>(gaps);
-        newGaps.removeIf(gap -> gap.containsPosition(lastPosition));
-        newGaps.add(new Gap(lastPosition, resumedTerm, phase != Phase.NORMAL));
-        List<Gap> ordinaryGaps =
-                newGaps.stream().filter(gap -> !gap.followsRecovery()).toList();
-        if (ordinaryGaps.size() > MAX_ORDINARY_GAP_COUNT) {
-            newGaps.remove(ordinaryGaps.getFirst());
+        newGaps.removeIf(isSuperseded);
+        newGaps.sort(Comparator.comparingLong(Gap::resumedTerm));
+        newGaps.add(new Gap(lastPosition, resumedTerm, followsRecovery));
+        while (newGaps.size() > maxGapCount) {
+            Gap oldest = newGaps.removeFirst();
+            newGaps.set(0, oldest.mergeWith(newGaps.getFirst()));
         }
-        return new RecoveryState(generation, Phase.NORMAL, acceptedPosition, newGaps, keptTerms, abandonedTerms)
-                .forgetCopy(winnerName);
+        return withGaps(newGaps).withPhase(Phase.NORMAL).forgetCopy(winnerName);
+    }
+
+    private RecoveryState withGaps(List<Gap> newGaps) {
+        return new RecoveryState(generation, phase, acceptedPosition, newGaps, keptTerms, abandonedTerms);
     }
 }

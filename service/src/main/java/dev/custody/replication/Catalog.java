@@ -23,6 +23,9 @@ public interface Catalog {
     /** Returns whether the group has a placement, in this shard or another. */
     boolean isPlaced(String groupName);
 
+    /** Returns the highest feature level that all nodes of this region support. */
+    int getFeatureLevel();
+
     /** Lists the region's registered storage nodes, running or not. */
     Collection<String> listStorageNodes();
 

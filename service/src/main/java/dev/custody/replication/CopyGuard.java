@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.LogPosition;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState;
@@ -16,17 +17,47 @@ final class CopyGuard {
     private final ReplicationContext context;
     private final Replica replica;
 
-    /** The term of a copy that was ahead of the first placement that this boot saw, which was therefore rolled back. */
+    /** The term of a copy whose history the placement does not know, because it was rolled back or created anew. */
     private long unknownTerm;
+
+    /** The term that this boot found on its disk, until a placement has accounted for it. */
+    private long unverifiedTerm;
 
     CopyGuard(ReplicationContext context, Replica replica) {
         this.context = context;
         this.replica = replica;
+        unverifiedTerm = replica.getCopy().getTerm();
+    }
+
+    /** Call it with each placement, before the copy's term is raised. A pending comparison may still adopt the copy. */
+    void verifyTerm() {
         Placement placement = replica.getPlacement();
-        if (replica.getCopy().getTerm() > placement.term()
-                && !placement.recovery().awaitsAllNodes()
-                && !Placements.listParticipants(placement).contains(getNodeName())) {
-            unknownTerm = replica.getCopy().getTerm();
+        LocalCopy copy = replica.getCopy();
+        if (unverifiedTerm == 0
+                || placement.recovery().awaitsAllNodes()
+                || (unverifiedTerm > placement.term()
+                        && Placements.listParticipants(placement).contains(getNodeName()))) {
+            return;
+        }
+        boolean isAhead = unverifiedTerm > placement.term();
+        if (copy.getLastPosition().index() > 0) {
+            unknownTerm = isAhead || hasAmbiguousTerm(placement) ? unverifiedTerm : 0;
+        } else if (isAhead && copy.getTerm() == unverifiedTerm) {
+            // An empty copy has nothing to keep, and would follow no primary of a lower term.
+            copy.setTerm(placement.term());
+        }
+        unverifiedTerm = 0;
+    }
+
+    /** Stores the history of a copy that belongs to the placement's, from which a later comparison can restore it. */
+    void saveLineage() {
+        Placement placement = replica.getPlacement();
+        LocalCopy copy = replica.getCopy();
+        var lineage = new Lineage(placement.groupName(), placement.recovery().gaps());
+        if (!lineage.equals(copy.findLineage())
+                && context.catalog().getFeatureLevel() >= FeatureLevels.SECOND
+                && !placement.recovery().hasGapAt(copy.getLastPosition())) {
+            copy.setLineage(lineage);
         }
     }
 
@@ -61,6 +92,15 @@ final class CopyGuard {
 
     boolean isRegistered() {
         return replica.getPlacement().recovery().keptTerms().containsKey(getNodeName());
+    }
+
+    /** Releases up to 0.4.0 started every history in term 1, so the terms before a group's first restart prove no ancestry. */
+    private boolean hasAmbiguousTerm(Placement placement) {
+        long lastTerm = replica.getCopy().getLastPosition().term();
+        return replica.getCopy().findLineage() == null
+                && !placement.listHolders().contains(getNodeName())
+                && placement.recovery().gaps().stream()
+                        .noneMatch(gap -> gap.resumedTerm() > 1 && gap.resumedTerm() <= lastTerm);
     }
 
     private boolean hasPassedOverEntries(Placement placement) {

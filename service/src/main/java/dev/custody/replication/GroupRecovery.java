@@ -108,12 +108,11 @@ public final class GroupRecovery {
         return waitsForLostNodes() || !listKeptLostNodes().isEmpty();
     }
 
-    /** Lists the nodes whose reports {@link #planRecovery} can use. */
-    public List<String> listSurveyedNodes() {
-        // Until a recovery has two members in sync, a node that the placement has forgotten may hold the accepted log.
-        return recovery.acceptedPosition() == null
-                ? listKnownHolders()
-                : listRemaining(Stream.concat(listKnownHolders().stream(), storageNodes.stream()));
+    /** Lists the nodes whose reports {@link #planRecovery} can use. Any of {@code runningNodes} may still store a copy. */
+    public List<String> listSurveyedNodes(Collection<String> runningNodes) {
+        return Stream.concat(listKnownHolders().stream(), runningNodes.stream())
+                .distinct()
+                .toList();
     }
 
     private List<String> listKnownHolders() {
@@ -131,7 +130,7 @@ public final class GroupRecovery {
             return new Plan.Refused("group %s does not wait for %s: its in-sync members are %s"
                     .formatted(placement.groupName(), lostNodes, Placements.listNames(placement.inSync())));
         }
-        Plan plan = waitsForLostNodes() ? planContinuation(reports) : planRelease();
+        Plan plan = waitsForLostNodes() ? planContinuation(reports) : planRelease(reports);
         return plan instanceof Plan.Accepted accepted && accepted.risksDataLoss() && !acceptDataLoss
                 ? new Plan.Refused(accepted.message() + "; to continue, repeat the command with --accept-data-loss")
                 : plan;
@@ -165,26 +164,70 @@ public final class GroupRecovery {
                         && Placements.isInSyncCopy(placement, reports.get(name).log()))
                 .toList();
         boolean risksDataLoss = intactMembers.size() < Placements.MIN_COPY_COUNT;
-        List<String> silentNodes = listRequiredNodes(risksDataLoss).stream()
-                .filter(name -> !reports.containsKey(name))
-                .toList();
+        // Without an in-sync copy, the newest one may be that of a former replica.
+        Stream<String> formerReplicas =
+                placement.formerReplicas().stream().filter(name -> intactMembers.isEmpty() && !isJustGivenUp(name));
+        List<String> silentNodes =
+                listRemaining(Stream.concat(listRequiredNodes(risksDataLoss).stream(), formerReplicas)).stream()
+                        .filter(name -> !reports.containsKey(name))
+                        .toList();
         if (!silentNodes.isEmpty()) {
             return new Plan.Refused(
                     "%s did not answer, and may hold the newest copy of group %s: start those nodes, or add them to --lost"
                             .formatted(silentNodes, placement.groupName()));
         }
-        List<CopyReport> copies = listSurveyedNodes().stream()
+        List<CopyReport> copies = listUsableCopies(reports);
+        if (copies.isEmpty()) {
+            return new Plan.Refused(
+                    "group %s has no replica outside %s, and none of those answers with an empty disk: start a storage node, or omit a node from --lost"
+                            .formatted(placement.groupName(), lostNodes));
+        }
+        return risksDataLoss
+                ? planDataLoss(copies, intactMembers, describeRemainingCopies(reports))
+                : planRemoval(copies, members, intactMembers);
+    }
+
+    private boolean isJustGivenUp(String nodeName) {
+        return recovery.acceptedPosition() != null && recovery.abandonedTerms().containsKey(nodeName);
+    }
+
+    /** A lost node that runs with an empty disk can continue a group of which nothing else remains. */
+    private List<CopyReport> listUsableCopies(Map<String, CopyReport> reports) {
+        List<String> knownHolders = listKnownHolders();
+        List<CopyReport> copies =
+                listRemaining(Stream.concat(
+                                knownHolders.stream(), reports.keySet().stream().sorted()))
+                        .stream()
+                        .filter(reports::containsKey)
+                        .map(reports::get)
+                        .filter(copy -> knownHolders.contains(copy.node().name())
+                                || copy.log().lastIndex() > 0)
+                        .toList();
+        return copies.isEmpty()
+                ? Placements.listInvolvedNodes(placement).stream()
+                        .filter(reports::containsKey)
+                        .map(reports::get)
+                        .filter(copy -> copy.log().lastIndex() == 0)
+                        .toList()
+                : copies;
+    }
+
+    /**
+     * Changes if a remaining copy is lost or rolled back during the prompt. It omits the logs' ends while they may advance: under
+     * a running member, or a damaged one that starts a term every few seconds.
+     */
+    private String describeRemainingCopies(Map<String, CopyReport> reports) {
+        boolean mayAdvance = reports.values().stream()
+                .anyMatch(copy ->
+                        placement.inSync().contains(copy.node()) || copy.log().damaged());
+        List<String> descriptions = listRemaining(reports.keySet().stream().sorted()).stream()
                 .filter(reports::containsKey)
                 .map(reports::get)
-                .filter(copy -> listKnownHolders().contains(copy.node().name())
-                        || (copy.log().lastIndex() > 0
-                                && copy.log().getLastPosition().equals(recovery.acceptedPosition())))
+                .filter(copy -> copy.log().lastIndex() > 0)
+                .map(copy -> copy.node().name()
+                        + (mayAdvance ? "" : " up to entry " + copy.log().lastIndex()))
                 .toList();
-        if (copies.isEmpty()) {
-            return new Plan.Refused("group %s has no replica outside %s: place it on another node first"
-                    .formatted(placement.groupName(), lostNodes));
-        }
-        return risksDataLoss ? planDataLoss(copies, intactMembers) : planRemoval(copies, members, intactMembers);
+        return descriptions.isEmpty() ? "No other node answers with data" : "Copies remain on " + descriptions;
     }
 
     /** A kept copy is not of the present history, so it is chosen only if no other has any data. */
@@ -229,7 +272,7 @@ public final class GroupRecovery {
                         .formatted(placement.groupName(), appendName(intactMembers, newestName), lostNodes));
     }
 
-    private Plan planDataLoss(List<CopyReport> copies, List<String> intactMembers) {
+    private Plan planDataLoss(List<CopyReport> copies, List<String> intactMembers, String remainingCopies) {
         CopyReport newest = findNewestCopy(copies);
         String newestName = newest.node().name();
         List<String> replicas = listRemaining(Placements.listInvolvedNodes(placement).stream()
@@ -245,7 +288,11 @@ public final class GroupRecovery {
                         null,
                         Placements.createUnverifiedMembers(appendName(replicas, newestName)))
                 .markLossyRecovery();
-        return new Plan.Accepted(proposal, true, describeLoss(newest, intactMembers));
+        return new Plan.Accepted(
+                proposal,
+                true,
+                "%s. %s. The copies on %s are given up"
+                        .formatted(describeLoss(newest, intactMembers), remainingCopies, lostNodes));
     }
 
     private String describeLoss(CopyReport newest, List<String> intactMembers) {
@@ -271,23 +318,41 @@ public final class GroupRecovery {
                     "%s holds the newest copy of group %s, but is not known to be in sync: every write that it lacks is lost"
                             .formatted(newestName, groupName);
         }
-        return "%s. The copies on %s are given up".formatted(risk, lostNodes);
+        return risk;
     }
 
     /** Starts a term above those of the kept copies, which their nodes would otherwise not follow. */
-    private Plan planRelease() {
+    private Plan planRelease(Map<String, CopyReport> reports) {
         List<String> nodeNames = listKeptLostNodes();
-        long term = chooseTerm(List.of());
+        List<CopyReport> memberCopies = listUsableCopies(reports).stream()
+                .filter(copy ->
+                        placement.hasMember(copy.node().name()) && copy.log().lastIndex() > 0)
+                .toList();
+        if (memberCopies.isEmpty()) {
+            return new Plan.Refused(
+                    "the kept copies on %s may be the last of group %s, because none of its members %s answers with data: start those, or name them in --lost instead to continue from a kept copy"
+                            .formatted(nodeNames, placement.groupName(), Placements.listNames(placement.inSync())));
+        }
+        long lastTerm =
+                memberCopies.stream().mapToLong(copy -> copy.log().term()).reduce(placement.term(), Math::max);
+        long term = chooseTerm(memberCopies);
+        RecoveryState newRecovery = recovery;
+        if (term > lastTerm + 1) {
+            // Absent nodes may hold the kept copy's history, in the skipped terms or in the next ones.
+            term = Placements.chooseResumedTerm(
+                    placement, term, memberCopies.getFirst().node());
+            newRecovery = recovery.skipTerms(lastTerm, term);
+        }
         Placement proposal = Placements.replaceTerm(
-                placement.withRecovery(recovery.abandonCopies(nodeNames, term)),
+                placement.withRecovery(newRecovery.abandonCopies(nodeNames, term)),
                 term,
                 placement.primary(),
                 placement.inSync());
         return new Plan.Accepted(
                 proposal,
                 true,
-                "the kept copies of group %s on %s are given up: every write that only they hold is lost"
-                        .formatted(placement.groupName(), nodeNames));
+                "%s. The kept copies of group %s on %s are given up: every write that only they hold is lost"
+                        .formatted(describeRemainingCopies(reports), placement.groupName(), nodeNames));
     }
 
     private long chooseTerm(List<CopyReport> copies) {

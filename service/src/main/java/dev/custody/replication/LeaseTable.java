@@ -85,11 +85,11 @@ final class LeaseTable {
         getPair(holder).revokedTerms.remove(confirmation.groupId(), confirmation.term());
     }
 
-    /** Returns whether the primary of a term below {@code term} may still be reading under this node's grant. */
-    boolean hasOutstandingGrant(UUID groupId, long term) {
+    /** Returns whether the primary of an earlier term may still be reading under this node's grant. */
+    boolean hasOutstandingGrant(UUID groupId, boolean isFirstTerm) {
         long nowMillis = loop.getMonotonicMillis();
         // The previous boot of this node may have granted a lease just before it ended.
-        if (term > 1 && nowMillis < startMillis + GRANT_MILLIS) {
+        if (!isFirstTerm && nowMillis < startMillis + GRANT_MILLIS) {
             return true;
         }
         return pairs.values().stream()

@@ -32,13 +32,15 @@ final class LocalCopy {
      * @param complete false from a wipe or the installation of a full copy until the replica has caught up
      * @param kept a placement has named this copy as kept, which a region recovery could forget
      * @param damagedRanges all the known damage, or null if there is none or it needs a full copy
+     * @param lineage null below feature level 2, and until the copy has joined a history
      */
     record DurableState(
             @Stored("term") long term,
             @Stored("complete") boolean complete,
             @Stored("damaged") boolean damaged,
             @Stored("kept") boolean kept,
-            @Stored("damagedRanges") @Nullable List<AddressRange> damagedRanges) {}
+            @Stored("damagedRanges") @Nullable List<AddressRange> damagedRanges,
+            @Stored("lineage") @Nullable Lineage lineage) {}
 
     private final UUID groupId;
     private final GroupStore store;
@@ -62,12 +64,16 @@ final class LocalCopy {
         this.store = store;
         this.factory = factory;
         this.damageListener = damageListener;
-        byte[] encodedState = store.getLog().getReplicaState();
-        state = encodedState.length == 0
-                ? new DurableState(0, false, false, false, null)
-                : CODEC.decode(encodedState, DurableState.class);
+        state = readState(store);
         stateMachine = factory.create(groupId, store.getLayers(), store.getLoadedMachineState());
         store.setMachineStateSource(stateMachine::encodeState);
+    }
+
+    static DurableState readState(GroupStore store) {
+        byte[] encodedState = store.getLog().getReplicaState();
+        return encodedState.length == 0
+                ? new DurableState(0, false, false, false, null, null)
+                : CODEC.decode(encodedState, DurableState.class);
     }
 
     GroupStore getStore() {
@@ -131,16 +137,29 @@ final class LocalCopy {
 
     void setKept(boolean kept) {
         if (kept != state.kept()) {
-            saveState(new DurableState(state.term(), state.complete(), state.damaged(), kept, state.damagedRanges()));
+            saveState(new DurableState(
+                    state.term(), state.complete(), state.damaged(), kept, state.damagedRanges(), state.lineage()));
         }
     }
 
+    @Nullable
+    Lineage findLineage() {
+        return state.lineage();
+    }
+
+    void setLineage(Lineage lineage) {
+        saveState(new DurableState(
+                state.term(), state.complete(), state.damaged(), state.kept(), state.damagedRanges(), lineage));
+    }
+
     void setTerm(long term) {
-        saveState(new DurableState(term, state.complete(), state.damaged(), state.kept(), state.damagedRanges()));
+        saveState(new DurableState(
+                term, state.complete(), state.damaged(), state.kept(), state.damagedRanges(), state.lineage()));
     }
 
     void markComplete() {
-        saveState(new DurableState(state.term(), true, state.damaged(), state.kept(), state.damagedRanges()));
+        saveState(new DurableState(
+                state.term(), true, state.damaged(), state.kept(), state.damagedRanges(), state.lineage()));
     }
 
     void markDamaged(CorruptDataException cause) {
@@ -159,7 +178,8 @@ final class LocalCopy {
                     cause.getMessage());
             damageListener.run();
         }
-        saveState(new DurableState(state.term(), state.complete(), true, state.kept(), needsFullCopy ? null : ranges));
+        saveState(new DurableState(
+                state.term(), state.complete(), true, state.kept(), needsFullCopy ? null : ranges, state.lineage()));
     }
 
     /** Sets whether checkpoints keep the applied entries, for a replica that is absent or catching up. */
@@ -219,7 +239,12 @@ final class LocalCopy {
                 : omitContainedRanges(knownRanges, replicaImport.listReplacedRanges());
         boolean isDamaged = ranges == null || !ranges.isEmpty();
         GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(
-                state.term(), isExtended && state.complete(), isDamaged, false, isDamaged ? ranges : null)));
+                state.term(),
+                isExtended && state.complete(),
+                isDamaged,
+                false,
+                isDamaged ? ranges : null,
+                isExtended ? state.lineage() : null)));
         var successor = new LocalCopy(groupId, installed, factory, damageListener);
         successor.replacedRanges = replicaImport.listReplacedRanges();
         return successor;

@@ -33,6 +33,11 @@ final class LogComparison {
     /** How long a new group waits for its remaining replicas. */
     private static final int NEW_GROUP_TIMEOUT_TICKS = 12;
 
+    /** The earlier histories are needed only by an old disk, or by a node that was replaced. */
+    private static final int MAX_GAP_COUNT = 8;
+
+    private static final int MAX_GAP_COUNT_WITH_OUTDATED_REPLICA = 64;
+
     private final ReplicationContext context;
     private final Replica replica;
     private final Placement placement;
@@ -227,7 +232,14 @@ final class LogComparison {
                         .toList();
         long term = Placements.chooseResumedTerm(placement, highestTerm, winner);
         LogPosition lastPosition = replica.getCopy().getLastPosition();
-        RecoveryState recovery = placement.recovery().recordComparison(winner.name(), lastPosition, term);
+        Lineage lineage = replica.getCopy().findLineage();
+        int maxGapCount = Placements.coversReplicas(placement, placement.inSync())
+                ? MAX_GAP_COUNT
+                : MAX_GAP_COUNT_WITH_OUTDATED_REPLICA;
+        RecoveryState recovery = placement
+                .recovery()
+                .adoptGaps(lineage == null ? List.of() : lineage.gaps())
+                .recordComparison(winner.name(), lastPosition, term, maxGapCount);
         if (placement.recovery().awaitsAllNodes()) {
             // The other members may have left the in-sync set in a change that the region recovery lost.
             recovery = recovery.withAcceptedPosition(lastPosition);

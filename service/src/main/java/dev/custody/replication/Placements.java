@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RecoveryState;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import java.util.Collection;
 import java.util.Comparator;
@@ -50,7 +51,7 @@ final class Placements {
 
     /** Returns the nodes that may hold the group if its placement has been rolled back. */
     static List<String> listPossibleHolders(Placement placement, Collection<String> storageNodes) {
-        return Stream.concat(listInvolvedNodes(placement).stream(), storageNodes.stream())
+        return Stream.concat(placement.listHolders().stream(), storageNodes.stream())
                 .distinct()
                 .toList();
     }
@@ -76,12 +77,20 @@ final class Placements {
     }
 
     /**
-     * Chooses the term after a log comparison. A placement from old media, or a generation that two recoveries started from
-     * the same disks, has forgotten some terms. The winner's random boot ID therefore selects one of 16 million offsets.
+     * Chooses the term after a log comparison. A placement from old media, a generation that two recoveries started from
+     * the same disks, or the new placement of a forgotten group lacks some terms. The winner's random boot ID therefore
+     * selects one of 16 million offsets, which identifies the history from here on.
      */
     static long chooseResumedTerm(Placement placement, long highestTerm, NodeId winner) {
-        long baseTerm = raiseToGeneration(placement, highestTerm);
-        return baseTerm == 0 ? 1 : baseTerm + 1 + (winner.bootId() & TERM_OFFSET_MASK);
+        return raiseToGeneration(placement, highestTerm) + 1 + (winner.bootId() & TERM_OFFSET_MASK);
+    }
+
+    /** Returns whether no earlier primary can have served: the term began with empty logs, and without a recovery. */
+    static boolean isFirstTerm(Placement placement) {
+        return placement
+                .recovery()
+                .gaps()
+                .equals(List.of(new RecoveryState.Gap(new LogPosition(0, 0), placement.term(), false)));
     }
 
     /** Returns whether {@code members} include a boot of every node that the controller lists. */

@@ -193,7 +193,8 @@ final class Primary implements Role, ReplicatedLog {
 
     @Override
     public void reconcileState() {
-        exclusive = exclusive || !context.leases().hasOutstandingGrant(getGroupId(), term);
+        exclusive = exclusive
+                || !context.leases().hasOutstandingGrant(getGroupId(), Placements.isFirstTerm(replica.getPlacement()));
         followers.reconcileState(exclusive);
         if (copy.getAppliedIndex() < log.getLastIndex()
                 || isReadyToServe()

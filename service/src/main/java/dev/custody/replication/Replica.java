@@ -127,6 +127,7 @@ final class Replica {
             comparison.close();
             comparison = null;
         }
+        guard.verifyTerm();
         raiseTerm(placement.term());
         updateLogRetention();
         if (placement.inSync().contains(context.localNode())) {
@@ -151,6 +152,9 @@ final class Replica {
 
     void reconcileState() {
         guard.reconcileState();
+        if (role != null || placement.inSync().contains(context.localNode())) {
+            guard.saveLineage();
+        }
         repairer.reconcileState();
         holeVerifier.reconcileState();
         if (role != null) {

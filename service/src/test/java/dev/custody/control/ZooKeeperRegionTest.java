@@ -167,6 +167,34 @@ class ZooKeeperRegionTest {
     }
 
     @Test
+    void neitherStoresNorShowsChangeThatPredatesRegionRecovery() throws Exception {
+        ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
+        node.createGroups(List.of("orders")).join();
+        Placement original = node.findPlacement("orders");
+        int shardIndex = Shards.getShardIndex(original.groupId());
+        EventLoop loop = region.getLoops().getLoop(shardIndex);
+        Catalog catalog = node.createCatalog(shardIndex, loop);
+        List<Placement> shown = new CopyOnWriteArrayList<>();
+        loop.execute(() -> catalog.addListener(shown::add));
+        region.recoverStore();
+        await().atMost(TIMEOUT).until(() -> shown.getLast().recovery().generation() == 1);
+        Placement fenced = shown.getLast();
+
+        // A recovered store issues the versions that it has lost again.
+        loop.execute(() -> catalog.proposePlacement(changeTerm(original, 7).withVersion(fenced.version())));
+        await().atMost(TIMEOUT).until(() -> {
+            loop.execute(() -> catalog.proposePlacement(fenced));
+            return shown.getLast().version() > fenced.version();
+        });
+        assertThat(shown.getLast()).isEqualTo(fenced.withVersion(fenced.version() + 1));
+
+        // This is the write of a request that was already queued when the connection returned.
+        node.getCurator().setData().forPath(Znodes.getGroupPath("orders"), Znodes.CBOR.encode(changeTerm(original, 7)));
+        await().atMost(TIMEOUT).until(() -> shown.getLast().term() > 7);
+        assertThat(shown).noneMatch(placement -> placement.term() == 7);
+    }
+
+    @Test
     void storesMoreProposalsThanItsWindowHolds() throws Exception {
         ZooKeeperRegion node = region.startPairedNodes(3).getFirst();
         List<String> names = createNames("g", 200);

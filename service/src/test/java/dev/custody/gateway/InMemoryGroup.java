@@ -9,6 +9,7 @@ import dev.custody.model.Blocks;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
@@ -60,6 +61,11 @@ public final class InMemoryGroup {
             @Override
             public void synchronizeView(Consumer<Boolean> callback) {
                 callback.accept(true);
+            }
+
+            @Override
+            public int getFeatureLevel() {
+                return FeatureLevels.SUPPORTED;
             }
 
             @Override

@@ -53,11 +53,12 @@ class FailoverTest extends GroupFixture {
 
     @Test
     void isolatedFollowerIsRemovedAndDoesNotTakeOver() {
+        long term = getPlacement().term();
         region.isolateNode("n2");
         region.commitWrites(groupId, 1);
         runForSeconds(10);
 
-        assertEquals(1, getPlacement().term());
+        assertEquals(term, getPlacement().term());
         assertEquals(List.of("n1", "n3"), listInSyncNames());
     }
 

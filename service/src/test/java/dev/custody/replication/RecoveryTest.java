@@ -206,6 +206,71 @@ class RecoveryTest extends GroupFixture {
     }
 
     @Test
+    void refusesToGiveUpKeptCopyThatHasBecomeTheLast() {
+        resumeFromTwoRolledBackDisks();
+        startNodes("n3");
+        runForSeconds(10);
+        wipeNodes("n1", "n2");
+
+        assertThat(region.planRecovery(groupId, Set.of("n3"), true))
+                .isInstanceOfSatisfying(
+                        Plan.Refused.class, plan -> assertThat(plan.message()).contains("may be the last"));
+
+        recoverGroup(Set.of("n1", "n2"), true);
+        assertGroupConvergesWith(8);
+    }
+
+    @Test
+    void changesRiskOfReleaseWhenRemainingCopyIsLost() {
+        resumeFromTwoRolledBackDisks();
+        startNodes("n3");
+        runForSeconds(10);
+        var confirmed = (Plan.Accepted) region.planRecovery(groupId, Set.of("n3"), true);
+
+        cutPower("n1");
+        startNodes("n1");
+        wipeNodes("n2");
+        var present = (Plan.Accepted) region.planRecovery(groupId, Set.of("n3"), true);
+
+        assertThat(confirmed.message()).contains("Copies remain on [n1, n2]");
+        assertThat(present.message()).containsPattern("Copies remain on \\[n1 up to entry \\d+]");
+    }
+
+    @Test
+    void continuesFromFormerReplicaThatLeftInSyncSet() {
+        cutPower("n3", "n4");
+        runForSeconds(5);
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        cutPower("n1", "n2");
+        startNodes("n4");
+
+        assertThat(region.planRecovery(groupId, Set.of("n1", "n2"), true))
+                .isInstanceOfSatisfying(
+                        Plan.Refused.class, plan -> assertThat(plan.message()).contains("[n3] did not answer"));
+
+        startNodes("n3");
+        assertThat(recoverGroup(Set.of("n1", "n2"), true).message()).contains("every write that n3 lacks is lost");
+        region.getCatalog().setReplicas(groupId, List.of("n3", "n4", "n5"));
+        assertGroupConvergesWith(3);
+    }
+
+    @Test
+    void continuesEmptyOnThreeEmptiedReplicas() {
+        wipeNodes("n1", "n2", "n3");
+
+        assertThat(recoverGroup(Set.of("n1", "n2", "n3"), true).message()).contains("no copy of group");
+
+        history.discardFrom(0);
+        region.commitWrites(groupId, 1);
+        assertGroupConvergesWith(1);
+    }
+
+    private void wipeNodes(String... nodeNames) {
+        List.of(nodeNames).forEach(name -> region.getNode(name).replaceVolume(new InMemoryVolume()));
+        startNodes(nodeNames);
+    }
+
+    @Test
     void keepsLoggedWritesOfReplicaThatLeftInSyncSet() {
         Map<String, InMemoryVolume> backups = copyVolumes("n1", "n2");
         region.commitWrites(groupId, 2);

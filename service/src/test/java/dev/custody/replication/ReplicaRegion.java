@@ -232,7 +232,11 @@ final class ReplicaRegion {
     GroupRecovery.Plan planRecovery(UUID groupId, Set<String> lostNodes, boolean acceptDataLoss) {
         Placement placement = catalog.getPlacement(groupId);
         var recovery = new GroupRecovery(placement, catalog.listStorageNodes(), lostNodes);
-        return recovery.planRecovery(surveyCopies(placement, recovery.listSurveyedNodes()), acceptDataLoss);
+        List<String> runningNodes = nodes.values().stream()
+                .filter(node -> !node.getLoop().isKilled())
+                .map(ReplicaNode::getName)
+                .toList();
+        return recovery.planRecovery(surveyCopies(placement, recovery.listSurveyedNodes(runningNodes)), acceptDataLoss);
     }
 
     Map<String, CopyReport> surveyCopies(Placement placement, List<String> nodeNames) {

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Runs {@link FaultScenario} and {@link RecoveryScenario}. {@code -Dsimulation.firstSeed} and {@code -Dsimulation.seedCount} select the seeds. */
+/** Runs {@link FaultScenario}, {@link RecoveryScenario} and {@link CatalogRollbackScenario}. {@code -Dsimulation.firstSeed} and {@code -Dsimulation.seedCount} select the seeds. */
 @ExtendWith(SilentLogging.class)
 class ReplicationSimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
@@ -44,6 +44,11 @@ class ReplicationSimulationTest {
     @Test
     void losesOnlyWhatRecoveriesAnnounceAndKeepsTheCopiesThatTheyPassOver() {
         runEachSeed(seed -> new RecoveryScenario(seed).runScenario());
+    }
+
+    @Test
+    void keepsTheCopiesOfHistoriesThatTheCatalogHasForgotten() {
+        runEachSeed(seed -> new CatalogRollbackScenario(seed).runScenario());
     }
 
     private static void runSeeds(LongFunction<FaultScenario> createScenario) {

@@ -1,5 +1,6 @@
 package dev.custody.simulation;
 
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.replication.Catalog;
@@ -33,6 +34,7 @@ public final class CatalogStore {
     private final Set<String> nodeNames = new TreeSet<>();
     private final Set<View> failingViews = new LinkedHashSet<>();
     private long generation;
+    private int featureLevel = FeatureLevels.SUPPORTED;
     private Consumer<String> placementRequestHandler = _ -> {};
     private ProposalObserver proposalObserver = (_, _, _) -> () -> {};
     private Duration maxDelay = Duration.ofMillis(10);
@@ -77,6 +79,15 @@ public final class CatalogStore {
     /** Returns to earlier content, as old media do. No running node may have seen a later version. */
     public void restorePlacements(List<Placement> backup) {
         backup.forEach(this::storePlacement);
+    }
+
+    /** Returns to content from before the group was placed. No node may be running. */
+    public void forgetPlacement(UUID groupId) {
+        placements.remove(groupId);
+    }
+
+    public void setFeatureLevel(int level) {
+        featureLevel = level;
     }
 
     /** Like {@link #restorePlacements}, in the new generation that {@code region recover} starts. */
@@ -183,6 +194,11 @@ public final class CatalogStore {
         @Override
         public boolean isPlaced(String groupName) {
             return placements.containsKey(Names.deriveGroupId(groupName));
+        }
+
+        @Override
+        public int getFeatureLevel() {
+            return featureLevel;
         }
 
         @Override

@@ -23,6 +23,7 @@ import dev.custody.simulation.SimulatedEventLoop;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.DiskShardStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -117,7 +118,7 @@ final class SimulatedNode {
         var recovery = new GroupRecovery(placement, region.getCatalog().listStorageNodes(), lostNodes);
         ReplicaManager manager = replicaManager;
         return CompletableFuture.supplyAsync(
-                        () -> manager.surveyCopies(placement, recovery.listSurveyedNodes()), process.loop())
+                        () -> manager.surveyCopies(placement, recovery.listSurveyedNodes(List.of())), process.loop())
                 .thenCompose(Function.identity())
                 .thenApply(reports -> recovery.planRecovery(reports, true) instanceof GroupRecovery.Plan.Accepted plan
                         && region.getCatalog().compareAndSet(plan.proposal()));

@@ -71,10 +71,11 @@ sealed interface Admission {
         History newest = Collections.max(histories);
         long nonEmptyCount =
                 histories.stream().filter(history -> !history.isEmpty()).count();
+        long completeCount = histories.stream().filter(History::isComplete).count();
         if (!orders.isEmpty() && awaitedNames.isEmpty()) {
             return new Recover(Collections.max(histories, History.RECOVERY_ORDER), newest.getNextGenerationEpoch());
         } else if (electing.size() >= ensemble.getComparisonSize()
-                && nonEmptyCount >= ensemble.getQuorumSize()
+                && completeCount >= ensemble.getQuorumSize()
                 && !mayNewestLackLog(histories)) {
             return new Elect(newest);
         } else if (!awaitedNames.isEmpty()) {
@@ -89,26 +90,30 @@ sealed interface Admission {
                                             .values()
                                             .iterator()
                                             .next()));
-        } else if (nonEmptyCount >= ensemble.getQuorumSize()) {
+        } else if (completeCount >= ensemble.getQuorumSize()) {
             return new Wait(
                     "member %s has the highest epoch but not the highest zxid, so it may have lost its log; run `custody region recover --region %s`"
                             .formatted(electing.get(histories.indexOf(newest)).name(), ensemble.region()));
         }
         return new Wait(
-                "only %d of %d members have data, which may lack commits; run `custody region recover --region %s`"
-                        .formatted(nonEmptyCount, ensemble.members().size(), ensemble.region()));
+                "only %d of %d members have data with an intact log, which may lack commits; run `custody region recover --region %s`"
+                        .formatted(completeCount, ensemble.members().size(), ensemble.region()));
     }
 
     /**
      * A member that has lost its log keeps its epoch. A higher zxid in an older epoch is therefore known to be uncommitted only if
-     * no other member of the newest epoch is empty or damaged.
+     * no other member of the newest epoch is empty or damaged. A majority with higher zxids suggests a damaged epoch.
      */
     private static boolean mayNewestLackLog(List<History> histories) {
         History newest = Collections.max(histories);
-        return histories.stream().anyMatch(history -> history.zxid() > newest.zxid())
-                && histories.stream()
-                        .anyMatch(history -> history.isEmpty()
-                                || (history.epoch() == newest.epoch() && history.zxid() != newest.zxid()));
+        long longerCount = histories.stream()
+                .filter(history -> history.zxid() > newest.zxid())
+                .count();
+        return 2 * longerCount > histories.size()
+                || (longerCount > 0
+                        && histories.stream()
+                                .anyMatch(history -> !history.isComplete()
+                                        || (history.epoch() == newest.epoch() && history.zxid() != newest.zxid())));
     }
 
     /** Returns the region ID of a serving member or of a majority, or null if there is neither. */

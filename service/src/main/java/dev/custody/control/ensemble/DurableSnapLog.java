@@ -35,12 +35,17 @@ class DurableSnapLog extends FileTxnSnapLog {
 
     private final Consumer<Throwable> fatalHandler;
     private final FileVolume logVolume;
+    private final ChecksummedValue syncedZxid;
     private volatile boolean isLogOpen;
+    private volatile long appendedZxid;
+    private volatile long recordedZxid;
+    private volatile boolean hasNewLog;
 
     DurableSnapLog(Path directory, Consumer<Throwable> fatalHandler) throws IOException {
         super(directory.toFile(), directory.toFile());
         this.fatalHandler = fatalHandler;
         logVolume = new FileVolume(getDataLogDir().toPath());
+        syncedZxid = new ChecksummedValue(getDataLogDir(), ChecksummedValue.SYNCED_ZXID_FILENAME);
         syncDirectory(directory);
         syncDirectory(directory.resolve(".."));
     }
@@ -56,14 +61,21 @@ class DurableSnapLog extends FileTxnSnapLog {
     /** The first transaction of a log file can be repeated, because ZooKeeper then creates the file anew. */
     @Override
     public boolean append(Request request) throws IOException {
+        boolean isAppended;
         if (isLogOpen) {
-            return super.append(request);
+            isAppended = super.append(request);
+        } else {
+            isAppended = Allocation.retryAllocation(() -> {
+                super.rollLog();
+                return super.append(request);
+            });
+            isLogOpen = isAppended;
+            hasNewLog = true;
         }
-        isLogOpen = Allocation.retryAllocation(() -> {
-            super.rollLog();
-            return super.append(request);
-        });
-        return isLogOpen;
+        if (isAppended) {
+            appendedZxid = request.getHdr().getZxid();
+        }
+        return isAppended;
     }
 
     @Override
@@ -75,6 +87,13 @@ class DurableSnapLog extends FileTxnSnapLog {
     @Override
     public boolean truncateLog(long zxid) {
         isLogOpen = false;
+        appendedZxid = 0;
+        recordedZxid = 0;
+        try {
+            syncedZxid.writeValue(0, true);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
         return super.truncateLog(zxid);
     }
 
@@ -82,15 +101,29 @@ class DurableSnapLog extends FileTxnSnapLog {
     @Override
     public void commit() throws IOException {
         try {
+            long zxid = appendedZxid;
             allocateNewestLog();
             super.commit();
             // Any append may have started a new log file.
             syncDirectory(getDataLogDir().toPath());
+            recordSyncedZxid(zxid);
         } catch (ClosedChannelException stopping) {
             throw stopping;
         } catch (IOException failure) {
             fatalHandler.accept(new IOException("cannot sync the ZooKeeper log in " + getDataLogDir(), failure));
             throw failure;
+        }
+    }
+
+    /** A missing log, or a zeroed end of one, otherwise looks like a shorter history. Only each file's first zxid is synced. */
+    private void recordSyncedZxid(long zxid) throws IOException {
+        if (zxid > recordedZxid) {
+            syncedZxid.writeValue(zxid, hasNewLog);
+            if (hasNewLog) {
+                syncDirectory(getDataLogDir().toPath());
+            }
+            recordedZxid = zxid;
+            hasNewLog = false;
         }
     }
 

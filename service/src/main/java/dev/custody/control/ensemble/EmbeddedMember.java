@@ -236,6 +236,9 @@ public final class EmbeddedMember implements Closeable {
     private MemberReport createReport() {
         GuardedPeer server = peer;
         History history = server == null ? storedHistory : server.findElectingHistory();
+        if (history != null && server != null && !server.hasSynchronized() && storedHistory.truncated()) {
+            history = new History(history.epoch(), history.zxid(), history.recoveryIds(), true);
+        }
         Phase phase = server == null ? Phase.ELECTING : server.getPhase();
         RecoveryOrder order = recoveryOrder;
         if (order != null && (phase == Phase.SERVING || System.nanoTime() - order.expiryNanos() > 0)) {

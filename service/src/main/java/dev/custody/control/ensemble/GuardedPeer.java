@@ -51,6 +51,7 @@ final class GuardedPeer extends QuorumPeer {
     private static final long NO_LEADER = -1;
 
     private final Ensemble ensemble;
+    private final MemberDirectory directory;
     private final History requiredHistory;
     private final ZKDatabase database;
     private final ServerCnxnFactory clientListener;
@@ -70,6 +71,7 @@ final class GuardedPeer extends QuorumPeer {
             Consumer<Throwable> fatalHandler)
             throws IOException {
         this.ensemble = ensemble;
+        this.directory = directory;
         this.requiredHistory = requiredHistory;
         InetSocketAddress clientAddress = new InetSocketAddress(bindHost, localMember.clientPort());
         setDaemon(true);
@@ -138,6 +140,12 @@ final class GuardedPeer extends QuorumPeer {
             synchronizedOnce = true;
             unsynchronizedLeaderId = NO_LEADER;
         }
+    }
+
+    @Override
+    public void setCurrentEpoch(long epoch) throws IOException {
+        directory.saveVerifiedEpoch(epoch);
+        super.setCurrentEpoch(epoch);
     }
 
     @Override

@@ -11,9 +11,13 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * @param epoch ZooKeeper's {@code currentEpoch}, which is unrelated to custody epochs
  * @param zxid the last transaction logged; 0 for a newly initialized database, and -1 without a database
  * @param recoveryIds the database's {@link RecoveryIds}, which do not affect the order
+ * @param truncated the member has lost transactions that it had synced, and so may have acknowledged
  */
 public record History(
-        @Wire(1) long epoch, @Wire(2) long zxid, @Wire(3) List<String> recoveryIds) implements Comparable<History> {
+        @Wire(1) long epoch,
+        @Wire(2) long zxid,
+        @Wire(3) List<String> recoveryIds,
+        @Wire(4) boolean truncated) implements Comparable<History> {
     static final History NONE = new History(-1, -1);
     static final History UNREACHABLE = new History(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -32,6 +36,15 @@ public record History(
 
     public History(long epoch, long zxid) {
         this(epoch, zxid, List.of());
+    }
+
+    public History(long epoch, long zxid, List<String> recoveryIds) {
+        this(epoch, zxid, recoveryIds, false);
+    }
+
+    /** Returns whether the member has data, and is not known to have lost any. */
+    boolean isComplete() {
+        return !isEmpty() && !truncated;
     }
 
     /** Returns whether this history has passed through every recovery that {@code other} has. */

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.zookeeper.common.AtomicFileWritingIdiom;
@@ -39,12 +40,22 @@ record MemberDirectory(Path path) {
                 renameDatabaseDirectory();
                 return History.NONE;
             }
+            restoreVerifiedEpoch(ZxidUtils.getEpochFromZxid(zxid));
             resetUnacceptedEpoch(ZxidUtils.getEpochFromZxid(zxid));
             // A crash during synchronization leaves transactions of a later epoch than the files name, which
             // ZooKeeper refuses to load. Those transactions imply that epoch's complete initial history.
             long epoch = raiseEpoch(CURRENT_EPOCH_FILENAME, ZxidUtils.getEpochFromZxid(zxid));
             raiseAcceptedEpoch(epoch);
-            return new History(epoch, zxid, database.recoveryIds());
+            long syncedZxid =
+                    getValue(ChecksummedValue.SYNCED_ZXID_FILENAME).readValue().orElse(0);
+            if (syncedZxid > zxid) {
+                LOG.error(
+                        "the ZooKeeper log in {} ends at zxid=0x{}, but had synced zxid=0x{}; this member does not count toward a quorum with data",
+                        path,
+                        Long.toHexString(zxid),
+                        Long.toHexString(syncedZxid));
+            }
+            return new History(epoch, zxid, database.recoveryIds(), syncedZxid > zxid);
         } catch (IOException | RuntimeException exception) {
             LOG.error(
                     "the ZooKeeper database in {} is damaged, and will be copied from another member", path, exception);
@@ -59,6 +70,11 @@ record MemberDirectory(Path path) {
         loadHistory();
     }
 
+    /** Call it before ZooKeeper writes {@code currentEpoch}, when the database already holds that epoch's initial history. */
+    void saveVerifiedEpoch(long epoch) throws IOException {
+        getValue(ChecksummedValue.VERIFIED_EPOCH_FILENAME).writeValue(epoch, true);
+    }
+
     /** The next leader whose quorum includes this member chooses an epoch above {@code epoch}. */
     void raiseAcceptedEpoch(long epoch) throws IOException {
         raiseEpoch(ACCEPTED_EPOCH_FILENAME, epoch);
@@ -67,8 +83,9 @@ record MemberDirectory(Path path) {
     /** Leaves the member without a database. The last one that had content stays in {@code previous}. */
     void renameDatabaseDirectory() throws IOException {
         Path previous = path.resolve("previous");
-        boolean hasContent =
-                listFiles(getDatabasePath()).anyMatch(file -> !file.toString().endsWith("Epoch"));
+        boolean hasContent = listFiles(getDatabasePath())
+                .anyMatch(file ->
+                        !file.toString().endsWith("Epoch") && !file.endsWith(ChecksummedValue.SYNCED_ZXID_FILENAME));
         if (hasContent) {
             deleteDirectory(previous);
             Files.move(getDatabasePath(), previous);
@@ -94,8 +111,27 @@ record MemberDirectory(Path path) {
         }
     }
 
+    private void restoreVerifiedEpoch(long logEpoch) throws IOException {
+        long currentEpoch = readEpoch(CURRENT_EPOCH_FILENAME);
+        OptionalLong verifiedEpoch =
+                getValue(ChecksummedValue.VERIFIED_EPOCH_FILENAME).readValue();
+        long expectedEpoch = Math.max(verifiedEpoch.orElse(currentEpoch), logEpoch);
+        if (verifiedEpoch.isPresent() && currentEpoch != expectedEpoch) {
+            LOG.warn(
+                    "currentEpoch={} in {} is reset to the verified epoch {}",
+                    currentEpoch,
+                    getDatabasePath(),
+                    expectedEpoch);
+            writeEpoch(CURRENT_EPOCH_FILENAME, expectedEpoch);
+        }
+    }
+
+    private ChecksummedValue getValue(String fileName) {
+        return new ChecksummedValue(getDatabasePath().resolve(fileName));
+    }
+
     /**
-     * The epoch files have no checksum, and the highest current epoch wins an election. A member accepts an epoch before it
+     * The epoch files of releases up to 0.4.0 have no checksum, and the highest current epoch wins an election. A member accepts an epoch before it
      * becomes current, so a higher one is damage. The log's own epoch never overstates the history.
      */
     private void resetUnacceptedEpoch(long logEpoch) throws IOException {

@@ -63,10 +63,21 @@ public record RecoveryPlan(boolean feasible, List<String> lostMembers, String me
                         holders.getLast().name(),
                         getHistory(holders.getLast()).zxid(),
                         otherNames,
-                        holders.size() >= ensemble.getQuorumSize()
-                                ? "No change is lost unless one of the disks of %s was rolled back"
-                                        .formatted(holderNames)
-                                : "Every change committed while %s were down or behind is lost".formatted(holderNames));
+                        describeLostChanges(ensemble, holders));
+    }
+
+    private static String describeLostChanges(Ensemble ensemble, List<MemberReport> holders) {
+        List<String> completeNames = holders.stream()
+                .filter(report -> getHistory(report).isComplete())
+                .map(MemberReport::name)
+                .sorted()
+                .toList();
+        if (completeNames.isEmpty()) {
+            return "Every log has lost its end, and the changes in it";
+        }
+        return completeNames.size() >= ensemble.getQuorumSize()
+                ? "No change is lost unless one of the disks of %s was rolled back".formatted(completeNames)
+                : "Every change committed while %s were down or behind is lost".formatted(completeNames);
     }
 
     private static History getHistory(MemberReport report) {

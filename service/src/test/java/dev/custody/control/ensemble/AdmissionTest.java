@@ -117,6 +117,8 @@ class AdmissionTest {
             # The second member has only an older snapshot left, and the third is a replacement or has lost its log too.
             1:9 2:4 -,   true
             1:9 2:4 2:2, true
+            # No quorum could have elected the second member, so its epoch is damaged.
+            1:9 2:4 1:8, true
             # The first member is a former leader with uncommitted transactions.
             1:9 2:4 2:4, false
             1:9 2:4 1:4, false
@@ -149,6 +151,31 @@ class AdmissionTest {
         } else {
             assertThat(admission).isEqualTo(new Admission.Elect(reports.get(1).history()));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, Wait", "false, Elect"})
+    void countsNoMemberThatHasLostSyncedTransactions(boolean isTruncated, String expected) {
+        Ensemble ensemble = new Ensemble(
+                "north",
+                Stream.of("a", "b", "c")
+                        .map(name -> new ZooKeeperMember(name, "127.0.0.1", 1, 2, 3, 4))
+                        .toList());
+        List<History> histories = List.of(new History(1, 9), new History(1, 4, List.of(), isTruncated), History.NONE);
+        List<MemberReport> reports = IntStream.range(0, 3)
+                .mapToObj(index -> new MemberReport(
+                        ensemble,
+                        ensemble.listNames().get(index),
+                        Phase.ELECTING,
+                        histories.get(index),
+                        null,
+                        null,
+                        PROTOCOL_VERSION,
+                        List.of()))
+                .toList();
+
+        assertThat(Admission.decideAdmission(ensemble, reports).getClass().getSimpleName())
+                .isEqualTo(expected);
     }
 
     @Test

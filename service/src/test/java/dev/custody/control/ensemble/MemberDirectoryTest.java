@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
@@ -82,6 +83,7 @@ class MemberDirectoryTest {
     @Test
     void takesTornNewestLogForShorterHistory() throws IOException {
         zeroRecords("200000001", "200000002");
+        new ChecksummedValue(path.resolve("version-2/syncedZxid")).writeValue(0x2_0000_0001L, false);
 
         assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0001L));
     }
@@ -95,6 +97,40 @@ class MemberDirectoryTest {
 
         assertThat(directory.loadHistory()).isEqualTo(new History(expectedEpoch, 0x2_0000_0002L));
         assertThat(currentFile).hasContent(Long.toString(expectedEpoch));
+    }
+
+    @Test
+    void reportsLossOfSyncedTransactionsAtEndOfLog() throws IOException {
+        zeroRecords("200000001", "200000002");
+
+        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0001L, List.of(), true));
+    }
+
+    @Test
+    void reportsLossOfNewestLog() throws IOException {
+        Files.delete(getLogFile("200000001"));
+
+        assertThat(directory.loadHistory().truncated()).isTrue();
+    }
+
+    @Test
+    void takesTruncationByLeaderForNoLoss() throws IOException {
+        FileTxnSnapLog log = directory.openLog(_ -> {});
+        log.truncateLog(0x2_0000_0001L);
+        log.close();
+
+        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0001L));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 3", "3, 2"})
+    void restoresDamagedEpochThatWasAccepted(long verifiedEpoch, String damagedEpoch) throws IOException {
+        directory.saveVerifiedEpoch(verifiedEpoch);
+        Path currentFile = Files.writeString(path.resolve("version-2/currentEpoch"), damagedEpoch);
+        Files.writeString(path.resolve("version-2/acceptedEpoch"), "3");
+
+        assertThat(directory.loadHistory().epoch()).isEqualTo(verifiedEpoch);
+        assertThat(currentFile).hasContent(Long.toString(verifiedEpoch));
     }
 
     private void zeroRecords(String fileZxid, String firstZxid) throws IOException {

@@ -1,0 +1,112 @@
+package dev.custody.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.FeatureLevels;
+import dev.custody.model.NodeId;
+import dev.custody.model.Placement;
+import dev.custody.simulation.InMemoryVolume;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A copy is deleted or overwritten only if the present history provably contains it. */
+class ForgottenHistoryTest extends GroupFixture {
+    @Test
+    void keepsCopyOfGroupThatWasPlacedAnew() {
+        placeGroupAnewWithoutThirdNode();
+
+        startNodes("n3");
+        runForSeconds(10);
+
+        assertThat(getPlacement().recovery().keptTerms()).containsOnlyKeys("n3");
+        assertThat(region.getNode("n3").storesGroup(groupId)).isTrue();
+    }
+
+    @Test
+    void keepsCopyThatWasPassedOverByComparisonWhichTheCatalogHasForgotten() {
+        List<Placement> catalogBackup = region.getCatalog().listPlacements();
+        InMemoryVolume firstBackup = region.getNode("n1").getVolume().copy();
+        InMemoryVolume secondBackup = region.getNode("n2").getVolume().copy();
+        region.commitWrites(groupId, 5);
+        cutPower("n3");
+        region.getNode("n1").replaceVolume(firstBackup);
+        region.getNode("n2").replaceVolume(secondBackup);
+        history.discardFrom(3);
+        startNodes("n1", "n2");
+        recoverGroup(Set.of("n3"), false);
+        region.commitWrites(groupId, 1);
+        cutPower("n1", "n2", "n4", "n5");
+        runForSeconds(1);
+
+        region.getCatalog().recoverRegion(catalogBackup);
+        startNodes("n1", "n2", "n3", "n4", "n5");
+        region.commitWrites(groupId, 1);
+        runForSeconds(10);
+
+        assertThat(getPlacement().recovery().keptTerms()).containsOnlyKeys("n3");
+    }
+
+    @Test
+    void keepsUnlistedCopyOfEarlierReleaseWhoseFirstTermProvesNothing() {
+        region.getCatalog().setFeatureLevel(FeatureLevels.FIRST);
+        UUID earlierId = startGroupInTermOne(List.of("n1", "n2", "n3"));
+        region.commitWrites(earlierId, 2);
+        wipeFirstTwoNodes();
+        region.getCatalog().forgetPlacement(earlierId);
+        region.getHistory(earlierId).discardFrom(0);
+        startNodes("n1", "n2", "n4", "n5");
+        startGroupInTermOne(List.of("n1", "n2", "n4"));
+        region.commitWrites(earlierId, 1);
+
+        startNodes("n3");
+        runForSeconds(10);
+
+        assertThat(region.getCatalog().getPlacement(earlierId).recovery().keptTerms())
+                .containsOnlyKeys("n3");
+    }
+
+    @Test
+    void deletesReplacedCopyOfPresentHistoryAfterSeveralRestarts() {
+        cutPower("n3");
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        for (int count = 0; count < 6; count++) {
+            region.waitForConvergence();
+            cutPower("n1", "n2", "n4");
+            startNodes("n1", "n2", "n4");
+            region.commitWrites(groupId, 1);
+        }
+
+        startNodes("n3");
+
+        region.waitUntil("n3 deletes its copy", () -> !region.getNode("n3").storesGroup(groupId));
+        assertThat(getPlacement().recovery().keptTerms()).isEmpty();
+    }
+
+    /** Stores the placement that release 0.4.0 chose for a new group. */
+    private UUID startGroupInTermOne(List<String> replicas) {
+        UUID newId = region.getCatalog().createPlacement("earlier", replicas);
+        List<NodeId> members =
+                replicas.stream().map(name -> region.getNode(name).getNodeId()).toList();
+        region.forceFailover(newId, members);
+        return newId;
+    }
+
+    private void placeGroupAnewWithoutThirdNode() {
+        String groupName = getPlacement().groupName();
+        wipeFirstTwoNodes();
+        region.getCatalog().forgetPlacement(groupId);
+        region.getCatalog().createPlacement(groupName, List.of("n1", "n2", "n4"));
+        history.discardFrom(0);
+        startNodes("n1", "n2", "n4", "n5");
+        region.commitWrites(groupId, 1);
+    }
+
+    private void wipeFirstTwoNodes() {
+        cutPower("n1", "n2", "n3", "n4", "n5");
+        runForSeconds(1);
+        region.getNode("n1").replaceVolume(new InMemoryVolume());
+        region.getNode("n2").replaceVolume(new InMemoryVolume());
+    }
+}
