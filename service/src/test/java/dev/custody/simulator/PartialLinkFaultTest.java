@@ -48,6 +48,7 @@ final class PartialLinkFaultTest {
     @ParameterizedTest
     @EnumSource
     void staysProtectedWhenOneNodeLosesItsPathToThePeer(NodeFault fault) {
+        long initialTerms = sumTerms();
         injectFault(fault);
 
         for (int remaining = 40; remaining > 0; remaining--) {
@@ -58,7 +59,9 @@ final class PartialLinkFaultTest {
 
         assertThat(pair.north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.PROTECTED);
         assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
-        assertThat(sumTerms()).as("the role does not return to the faulty node").isLessThanOrEqualTo(4);
+        assertThat(sumTerms() - initialTerms)
+                .as("the role does not return to the faulty node")
+                .isLessThanOrEqualTo(2);
     }
 
     @ParameterizedTest
@@ -79,6 +82,7 @@ final class PartialLinkFaultTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void staysMirroredWhenOneNodeLosesLargePackets(boolean isSender) {
+        long initialTerms = sumTerms();
         String faultyNode = pair.findPrimary(isSender ? pair.north : pair.south).getName();
         for (String peerNode : isSender ? southNodes : northNodes) {
             pair.link.dropBulkMessages(faultyNode, peerNode);
@@ -91,7 +95,9 @@ final class PartialLinkFaultTest {
             assertThat(pair.north.awaitStatus(GROUP_NAME).ageSeconds()).isLessThan(55);
         }
 
-        assertThat(sumTerms()).as("the role does not return to the faulty node").isLessThanOrEqualTo(6);
+        assertThat(sumTerms() - initialTerms)
+                .as("the role does not return to the faulty node")
+                .isLessThanOrEqualTo(4);
     }
 
     @Test
