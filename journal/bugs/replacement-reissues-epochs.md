@@ -5,5 +5,4 @@
 - **Fix.** A region that sees its peer lose state logs an epoch floor, 1,000 above every epoch that it knew, and sends it in its record. Both regions issue epochs above it.
   The margin covers takeovers that the lost region made after its last report.
 - **Cost.** Epochs jump by about 1,000 after a replacement or a restore from old media.
-- **Limit.** A group that never reached the survivor has no floor.
 - **Test.** `LostPeerTest.neitherRegionIssuesAnEpochOfTheLostPeerAgain`.

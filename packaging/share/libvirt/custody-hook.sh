@@ -4,8 +4,30 @@
 set -euo pipefail
 refused_exit_code=3
 
-server=$(sed -n 's|.*<custody:server[^>]*>[[:space:]]*\([^<[:space:]]*\)[[:space:]]*</custody:server>.*|\1|p')
-[[ -n $server && ($2 == migrate || $2 == stopped) ]] || exit 0
+[[ $2 == migrate || $2 == stopped ]] || exit 0
+
+# Prints nothing for a domain without a server. Otherwise prints the server, and the instance number that all its disks share.
+read_domain() {
+  python3 -c '
+import re, sys
+from xml.etree import ElementTree
+
+domain = ElementTree.parse(sys.stdin.buffer)
+names = [(element.text or "").strip() for element in domain.iterfind("metadata//{urn:custody}*")]
+if not names:
+    sys.exit()
+if len(names) > 1 or not re.fullmatch(r"[^/\s]+/[^/\s]+", names[0]):
+    sys.exit(f"the metadata in the namespace urn:custody has names={names}, expected one GROUP/SERVER")
+prefix = names[0].split("/")[0] + "/"
+exports = [source.get("name", "") for source in domain.iterfind("devices/disk/source[@protocol=\"nbd\"]")]
+numbers = {export.partition("@")[2].partition("/")[2] for export in exports if export.startswith(prefix)}
+print(names[0], numbers.pop() if len(numbers) == 1 else "")
+'
+}
+
+domain=$(read_domain)
+[[ -n $domain ]] || exit 0
+read -r server instance_number <<<"$domain"
 
 # libvirt would take any output of a migrate hook for the domain's new XML.
 exec >&2
@@ -19,14 +41,14 @@ run_handover() {
 }
 
 if [[ $2 == migrate ]]; then
-  run_handover --to-node "${CUSTODY_NODE:?}"
+  run_handover --to-node "${CUSTODY_NODE:?}" ${instance_number:+--instance "$instance_number"}
   exit
 fi
 
-# The end of a pending target cancels the handover. If that is refused, this host was the source, or nothing is pending.
+# Two hosts can use one node, so only the open connections tell which side has stopped. If the target has, that cancels the handover.
 # A hook that runs late finds the next handover, whose source is still attached.
 exit_code=0
-run_handover --to-node "${CUSTODY_NODE:?}" --cancel || exit_code=$?
+run_handover --to-node "${CUSTODY_NODE:?}" --cancel --if-detached || exit_code=$?
 if ((exit_code == refused_exit_code)); then
   run_handover --complete --if-detached || (($? == refused_exit_code))
 else

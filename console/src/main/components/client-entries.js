@@ -11,6 +11,11 @@ const KINDS = /** @type {const} */ ({
     title: 'Stale clients may remain',
     meaning: 'They attached before the content of the disks was replaced, so GROUP/DISK refuses writes there.',
   },
+  fenced: {
+    tone: 'danger',
+    title: 'The writes of some clients are refused',
+    meaning: 'They may have cached content that the disks no longer hold.',
+  },
   current: {
     tone: 'neutral',
     title: 'Clients without @EPOCH are connected or may reconnect',

@@ -43,7 +43,7 @@ export function GroupPage({ session, fleet, route: { id: name } }) {
   const reports = polls.flatMap((poll) => (poll.data && poll.isCurrent ? poll.data : []));
   const incompleteRegions = listIncompleteRegions(polls, (report) => report.status !== null);
   const group = mergeGroup(name, new Map(reports.flatMap(({ region, status }) => (status ? [[region, status]] : []))));
-  const hasEntries = reports.some(({ status }) => status?.client_entries?.stale || status?.client_entries?.current);
+  const hasEntries = reports.some(({ status }) => Object.values(status?.client_entries ?? {}).some(Boolean));
   return h(
     Page,
     { title: name, parent: h(ParentLink, { section: 'groups', title: 'Groups' }), polls },
@@ -98,7 +98,7 @@ function GroupContent({ session, group, reports, regions, incompleteRegions }) {
       }),
     ),
     h(WriteRestrictionNotices, { groups: [group] }),
-    h(ClientEntryNotices, { session, groups: [group], regions, kinds: ['stale', 'current'] }),
+    h(ClientEntryNotices, { session, groups: [group], regions, kinds: ['stale', 'fenced', 'current'] }),
     h(ServerNotices, { session, name, reports }),
     h(
       Card,

@@ -41,7 +41,7 @@ export function OverviewPage({ session, fleet }) {
     h(InactiveGroupNotices, fleet),
     h(StallNotices, fleet),
     h(WriteRestrictionNotices, { groups: fleet.groups }),
-    h(ClientEntryNotices, { session, groups: fleet.groups, regions: fleet.regions, kinds: ['stale'] }),
+    h(ClientEntryNotices, { session, groups: fleet.groups, regions: fleet.regions, kinds: ['stale', 'fenced'] }),
     h(
       'section',
       { class: 'card', 'aria-label': 'Protection' },

@@ -61,7 +61,8 @@ public final class FakeNode implements AutoCloseable {
                         null,
                         List.of(),
                         "0.4.0",
-                        1));
+                        1,
+                        List.of()));
         setHandler("/v1/witness", _ -> WitnessStatus.NONE);
         setHandler("/v1/change-count", _ -> new ChangeCount(0));
         server.createContext("/", this::serveExchange);

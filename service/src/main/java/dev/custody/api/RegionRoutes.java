@@ -39,12 +39,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The region's identity, pairing, summary and nodes. */
 final class RegionRoutes {
+    private static final int MAX_REPLACEMENT_COUNT = 1_000;
     private static final int MAX_NODE_COUNT = 1024;
 
     /** An unavailable group delays the list of nodes by this time. */
@@ -98,7 +100,8 @@ final class RegionRoutes {
                 peer == null ? null : peer.id(),
                 peer == null ? List.of() : peer.replacedPeerIds(),
                 ProductVersion.readVersion(),
-                identity.featureLevel());
+                identity.featureLevel(),
+                identity.replacedPeerIds());
     }
 
     private RegionView pairRegion(PairRequest peer, ApiCall call) {
@@ -109,15 +112,20 @@ final class RegionRoutes {
         // Both regions derive the parity from the two names, so they cannot choose the same one.
         boolean issuesOddEpochs = region.getName().compareTo(peer.name()) < 0;
         RegionIdentity storedPeer = region.findPeerIdentity();
-        // Only the link supplies replacedPeerIds, so a repeated pairing keeps them.
+        // A repeated pairing keeps the IDs that the link has supplied.
+        List<UUID> storedIds = storedPeer != null && storedPeer.id().equals(peer.regionId())
+                ? storedPeer.replacedPeerIds()
+                : List.of();
         RegionIdentity identity = new RegionIdentity(
                 peer.name(),
                 peer.regionId(),
                 peer.linkAddresses(),
                 requireNonNullElse(peer.apiAddresses(), List.of()),
-                storedPeer != null && storedPeer.id().equals(peer.regionId())
-                        ? storedPeer.replacedPeerIds()
-                        : List.of(),
+                Stream.concat(
+                                storedIds.stream(),
+                                requireNonNullElse(peer.replacedRegionIds(), List.<UUID>of()).stream())
+                        .distinct()
+                        .toList(),
                 requireNonNullElse(peer.featureLevel(), FeatureLevels.FIRST));
         return describeRegion(
                 peer.replace()
@@ -142,6 +150,11 @@ final class RegionRoutes {
         ApiException.validateInput(() -> Names.checkName("region", peer.name()));
         ApiCall.checkPresent("region_id", peer.regionId());
         ApiCall.checkPresent("link_addresses", peer.linkAddresses());
+        List<UUID> replacedIds = requireNonNullElse(peer.replacedRegionIds(), List.of());
+        if (replacedIds.size() > MAX_REPLACEMENT_COUNT || replacedIds.stream().anyMatch(Objects::isNull)) {
+            throw ApiException.createInvalidRequest(
+                    "replaced_region_ids: expected up to %d IDs".formatted(MAX_REPLACEMENT_COUNT));
+        }
         if (peer.linkAddresses().isEmpty() || peer.linkAddresses().size() > MAX_NODE_COUNT) {
             throw ApiException.createInvalidRequest("link_addresses: expected 1 to " + MAX_NODE_COUNT + " nodes");
         }

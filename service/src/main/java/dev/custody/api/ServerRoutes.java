@@ -8,8 +8,10 @@ import dev.custody.control.ChangeScope;
 import dev.custody.control.Region;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
+import dev.custody.model.RegionPair;
 import dev.custody.model.ServerAction;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerStatus;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 /** Listing servers, and handing over, migrating or restarting one. */
 record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
     private static final String DRY_RUN = "dry_run";
+    private static final long MAX_INSTANCE_NUMBER = 999_999_999_999_999_999L;
 
     List<Route> listRoutes() {
         return List.of(
@@ -54,12 +57,20 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
         // A delayed request must not move a server to a node that has been drained since.
         call.checkNotSuperseded(ChangeScope.REGION);
         ServerChangeRequest request = readRequest(call);
+        checkFeatureLevel(request);
         String groupName = findGroupName(call);
         String serverName = getServerName(call);
         long readLogIndex = readServers(groupName).logIndex();
         call.beginChange(ChangeScope.createForServer(groupName));
         var change = new GroupRequest.ChangeServer(
-                serverName, request.action(), request.toNode(), request.requestId(), readLogIndex, dryRun);
+                serverName,
+                request.action(),
+                request.toNode(),
+                request.requestId(),
+                readLogIndex,
+                dryRun,
+                request.instanceNumber(),
+                request.ifDetached());
         String refusal =
                 calls.callGroup(groupName, change, GroupCalls.COMMAND_TIMEOUT).refusal();
         if (refusal != null) {
@@ -108,11 +119,38 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
         if (request.action() == ServerAction.DECLARE_HANDOVER || request.action() == ServerAction.MIGRATE) {
             ApiCall.checkPresent("to_node", request.toNode());
         }
+        Long instanceNumber = request.instanceNumber();
+        if (instanceNumber != null
+                && (request.action() != ServerAction.DECLARE_HANDOVER
+                        || instanceNumber < 0
+                        || instanceNumber > MAX_INSTANCE_NUMBER)) {
+            throw ApiException.createInvalidRequest(
+                    "instance_number=%d: expected up to 18 digits, and the action declare_handover"
+                            .formatted(instanceNumber));
+        }
+        if (request.ifDetached()
+                && request.action() != ServerAction.COMPLETE_HANDOVER
+                && request.action() != ServerAction.CANCEL_HANDOVER) {
+            throw ApiException.createInvalidRequest(
+                    "if_detached applies only to complete_handover and cancel_handover");
+        }
         String nodeName = request.toNode();
         if (nodeName != null) {
             var _ = ApiException.validateInput(() -> Names.checkName("node", nodeName));
         }
         return request;
+    }
+
+    /** A primary of release 0.4.0 would ignore both fields. */
+    private void checkFeatureLevel(ServerChangeRequest request) {
+        RegionPair pair = region.findRegionPair();
+        if ((request.instanceNumber() != null || request.ifDetached())
+                && pair != null
+                && pair.featureLevel() < FeatureLevels.SECOND) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "instance_number and if_detached need release 0.5.0 on all nodes of both regions; see `custody status`");
+        }
     }
 
     private GroupReply.Servers readServers(String groupName) {

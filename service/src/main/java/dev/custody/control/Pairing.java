@@ -41,6 +41,8 @@ record Pairing(CuratorFramework curator, RegionCaches caches) {
             checkPairable(state, peer, issuesOddEpochs, replace);
             List<UUID> replacedIds = new ArrayList<>(state.replacedPeerIds());
             if (state.peer() != null && !state.peer().id().equals(peer.id())) {
+                // The lost peer's own replacements must still count, or a later region would issue their epochs again.
+                replacedIds = new ArrayList<>(state.listReplacedIds());
                 replacedIds.add(state.peer().id());
             }
             RegionState paired = new RegionState(

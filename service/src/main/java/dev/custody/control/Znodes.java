@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of the configuration store. Values are {@link Cbor}. */
@@ -70,7 +71,21 @@ final class Znodes {
         RegionPair findPair() {
             return peer == null
                     ? null
-                    : new RegionPair(name, peer.name(), issuesOddEpochs, Math.min(featureLevel, peer.featureLevel()));
+                    : new RegionPair(
+                            name,
+                            peer.name(),
+                            issuesOddEpochs,
+                            Math.min(featureLevel, peer.featureLevel()),
+                            listReplacedIds().size());
+        }
+
+        /** Lists the regions that this one or its peer has replaced. */
+        List<UUID> listReplacedIds() {
+            return peer == null
+                    ? replacedPeerIds
+                    : Stream.concat(replacedPeerIds.stream(), peer.replacedPeerIds().stream())
+                            .distinct()
+                            .toList();
         }
 
         RegionState withFeatureLevel(int level) {

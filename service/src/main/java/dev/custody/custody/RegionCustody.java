@@ -1,6 +1,7 @@
 package dev.custody.custody;
 
 import dev.custody.model.CustodyState;
+import dev.custody.model.RegionPair;
 import dev.custody.model.Stored;
 import java.util.List;
 import java.util.UUID;
@@ -31,9 +32,14 @@ public record RegionCustody(
     public static final RegionCustody UNCREATED =
             new RegionCustody(CustodyRecord.UNCREATED, false, 0, List.of(), null, false, null, 0);
 
-    /** Returns the region's next epoch: above every epoch held or seen, and never one that the peer could issue. */
-    public long computeNextEpoch(boolean issuesOddEpochs) {
-        return computeEpochAbove(findHighestEpoch(), issuesOddEpochs);
+    /**
+     * Returns the region's next epoch: above every epoch held or seen, and never one that the peer could issue. It also skips the
+     * epochs of each replaced region, which may have created a group of this name that never reached its peer.
+     */
+    public long computeNextEpoch(RegionPair regions) {
+        return computeEpochAbove(
+                Math.max(findHighestEpoch(), regions.replacementCount() * UNSEEN_EPOCH_MARGIN),
+                regions.issuesOddEpochs());
     }
 
     /** Call it before the record of a peer that was replaced or restored from old media replaces the last one. */

@@ -26,11 +26,12 @@ public final class DiskHandle {
     private final long attachNumber;
     private final List<Runnable> revocationListeners = new ArrayList<>();
     private @Nullable Runnable unregisterClient;
+    private @Nullable Runnable fenceListener;
     private GroupCaller.@Nullable Call admissionCall;
     private @Nullable DiskError revocation;
 
     /**
-     * {@code writer} is null for a read-only disk, and {@code unregisterClient} unless the group's log lists the client.
+     * {@code writer} is null for a read-only disk, and {@code unregisterClient} unless the group's log may list the client.
      * {@code attachNumber} rises with each attach to the gateway.
      */
     DiskHandle(
@@ -129,6 +130,7 @@ public final class DiskHandle {
      * until it answers, so their callers must go on counting them.
      */
     public void abortHandle() {
+        fenceListener = null;
         revokeHandle(DiskError.NOT_ACTIVE);
     }
 
@@ -141,9 +143,9 @@ public final class DiskHandle {
         }
     }
 
-    /** Returns whether the group's log lists the client, because its export name has no epoch. */
-    public boolean isUnguardedWriter() {
-        return unregisterClient != null;
+    /** {@code listener} runs before the first write fails for another connection's write, unless the client has left by then. */
+    void setFenceListener(Runnable listener) {
+        fenceListener = listener;
     }
 
     Attachment getAttachment() {
@@ -180,7 +182,14 @@ public final class DiskHandle {
         if (writer == null || error != null) {
             group.loop().execute(() -> write.callback().accept(error));
         } else {
-            writer.submitWrite(write);
+            writer.submitWrite(fenceListener == null ? write : write.withListener(this::reportIfFenced));
+        }
+    }
+
+    private void reportIfFenced(@Nullable DiskError error) {
+        if (fenceListener != null && (error == DiskError.WRITER_FENCED || error == DiskError.STALE_ATTACHMENT)) {
+            fenceListener.run();
+            fenceListener = null;
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.ExternalClient;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -33,6 +34,7 @@ public final class Gateway {
     private final GroupClient client;
     private final Catalog catalog;
     private final LocalClients clients;
+    private final FencedWrites fencedWrites;
 
     /** Random, so it identifies this node and boot. */
     private final long gatewayId;
@@ -57,21 +59,48 @@ public final class Gateway {
         this.client = client;
         this.catalog = catalog;
         this.clients = clients;
+        this.fencedWrites = new FencedWrites(loop);
         this.gatewayId = loop.getRandom().nextLong();
     }
 
-    /** The group's log lists a client of {@code GROUP/DISK} from before its attach is answered until {@link DiskHandle#closeHandle}. */
+    /** Attaches a client without a certificate. */
     public void attachDisk(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
+        attachDisk(export, clientAddress, null, callback);
+    }
+
+    /** The group's log lists a client of {@code GROUP/DISK} from before its attach is answered until {@link DiskHandle#closeHandle}. */
+    public void attachDisk(
+            ExportName export,
+            String clientAddress,
+            @Nullable String certificateSubject,
+            Consumer<AttachResult> callback) {
+        if (!export.isWritable()) {
+            attachIfKnown(export, clientAddress, null, null, callback);
+            return;
+        }
         long connectionId = gatewayId + ++connectionCount;
-        UnguardedWriter unguarded = export.epoch() != null || !export.isWritable()
+        UnguardedWriter unguarded = export.epoch() != null
                 ? null
-                : new UnguardedWriter(connectionId, "%s (disk %s)".formatted(clientAddress, export.diskName()));
-        attachIfKnown(
-                export,
-                clientAddress,
-                unguarded,
-                export.isWritable() ? new GroupRequest.Connection(nodeName, connectionId) : null,
-                callback);
+                : new UnguardedWriter(
+                        connectionId, clientAddress + UnguardedWriter.formatDiskSuffix(export.diskName()));
+        String identity = export.instanceNumber() == null ? formatIdentity(clientAddress, certificateSubject) : null;
+        var connection = new GroupRequest.Connection(
+                nodeName,
+                connectionId,
+                export.instanceId() == null
+                        ? new ExternalClient(connectionId, identity, export.epoch(), false, null)
+                        : null,
+                identity == null ? null : fencedWrites.findAgeMillis(export, identity));
+        attachIfKnown(export, clientAddress, unguarded, connection, callback);
+    }
+
+    /** Returns null for the client of a Unix socket, whose address has no port. */
+    private static @Nullable String formatIdentity(String clientAddress, @Nullable String certificateSubject) {
+        int portIndex = clientAddress.lastIndexOf(':');
+        return portIndex < 0
+                ? null
+                : clientAddress.substring(0, portIndex)
+                        + (certificateSubject == null ? "" : " as " + certificateSubject);
     }
 
     /** Like {@link #attachDisk}, for a handle that gives only its size and flags to the client. It logs nothing. */
@@ -145,6 +174,7 @@ public final class Gateway {
             GroupRequest.@Nullable Connection connection,
             Consumer<AttachResult> callback) {
         var group = new GroupCaller(loop, client, export.getGroupId());
+        ExternalClient externalClient = connection == null ? null : connection.client();
         // The client is listed from now on, because the primary may have granted an attach whose reply is in transit.
         Runnable removeClient = clients.addClient(new AttachedClient(
                 export.groupName(),
@@ -153,17 +183,18 @@ public final class Gateway {
                 export.isWritable(),
                 export.instanceId() != null,
                 clientAddress,
-                unguarded == null ? null : unguarded.connectionId()));
-        Runnable unregisterClient = unguarded == null
+                unguarded == null ? null : unguarded.connectionId(),
+                externalClient));
+        Runnable unregisterClient = externalClient == null || (unguarded == null && externalClient.identity() == null)
                 ? null
-                : () -> group.callUntilAnswered(new GroupRequest.DetachWriter(unguarded.connectionId()), _ -> {});
+                : () -> group.callUntilAnswered(new GroupRequest.DetachWriter(externalClient.connectionId()), _ -> {});
         Consumer<AttachResult> deliverResult = result -> {
             switch (result) {
                 case AttachResult.Attached(var handle) -> handle.addRevocationListener(removeClient);
                 case AttachResult.Refused _ -> {
                     removeClient.run();
                     // A copy of the request whose reply was lost may have logged the client.
-                    if (unregisterClient != null) {
+                    if (unguarded != null && unregisterClient != null) {
                         unregisterClient.run();
                     }
                 }
@@ -180,13 +211,14 @@ public final class Gateway {
                         unguarded,
                         connection),
                 ATTACH_TIMEOUT,
-                reply -> finishAttach(export, unregisterClient, group, reply, deliverResult),
+                reply -> finishAttach(export, externalClient, unregisterClient, group, reply, deliverResult),
                 () -> deliverResult.accept(new AttachResult.Refused("group \"%s\" did not answer within %d s"
                         .formatted(export.groupName(), ATTACH_TIMEOUT.toSeconds()))));
     }
 
     private void finishAttach(
             ExportName export,
+            @Nullable ExternalClient externalClient,
             @Nullable Runnable unregisterClient,
             GroupCaller group,
             GroupReply.Attached reply,
@@ -223,7 +255,13 @@ public final class Gateway {
                         group,
                         requireNonNullElse(attachment.handoverConnectionId(), writerGatewayId),
                         finished -> writers.remove(key, finished)));
-        var handle = new DiskHandle(group, attachment, writer, ++attachCount, unregisterClient);
+        // A primary of release 0.4.0 omits the client, and the connection can outlast that primary.
+        Attachment identified = attachment.client() == null ? attachment.withClient(externalClient) : attachment;
+        var handle = new DiskHandle(group, identified, writer, ++attachCount, unregisterClient);
+        String identity = externalClient == null ? null : externalClient.identity();
+        if (identity != null && export.epoch() != null) {
+            handle.setFenceListener(() -> fencedWrites.recordWrite(export, identity));
+        }
         writer.addHandle(handle, reply.writerSessionId());
         callback.accept(new AttachResult.Attached(handle));
     }

@@ -24,6 +24,7 @@ import dev.custody.group.command.UnmanagedClientCheck;
 import dev.custody.group.delta.StallDetector;
 import dev.custody.group.io.DiskReader;
 import dev.custody.group.io.DiskWriter;
+import dev.custody.group.io.HandoverTargets;
 import dev.custody.group.io.RateLimiter;
 import dev.custody.group.io.ReadCredits;
 import dev.custody.group.io.UncommittedWrites;
@@ -57,6 +58,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A group's primary for one term: routes requests, peer messages, commits and time to its parts. */
 final class GroupPrimary implements PrimaryTicker.Primary {
@@ -73,6 +75,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final ShardServices shard;
     private final DiskReader reader;
     private final DiskWriter writer;
+    private final HandoverTargets handoverTargets;
     private final WriterRegistration registration;
     private final RateLimiter rateLimiter;
     private final WriteCredits writeCredits;
@@ -109,7 +112,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         var crossGroupClient = new CrossGroupClient(context, shard.groups());
         this.uncommittedWrites = new UncommittedWrites(context, shard.store());
         this.reader = new DiskReader(context);
-        this.registration = new WriterRegistration(context, reader);
+        this.handoverTargets = new HandoverTargets(context, shard.attachments());
+        this.registration = new WriterRegistration(context, reader, handoverTargets, shard.attachments());
         this.servers = new ServerControl(context, shard.context().servers(), this::requestAdvance);
         this.mirror = new GroupMirror(
                 context,
@@ -233,11 +237,14 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 finish.accept(new GroupMessage.Response(header.groupId(), header.callId(), reply));
             }
         };
-        if (call.request() instanceof GroupRequest.Read read) {
-            rateLimiter.submitRead(read, () -> startRead(caller, read, respond, retryLater));
-        } else {
-            cloneRequests.handleRequest(call.request(), startWaiter.wrapResponder(call.request(), respond), retryLater);
-        }
+        handoverTargets.runAfterRecordingRead(call.request(), () -> {
+            if (call.request() instanceof GroupRequest.Read read) {
+                rateLimiter.submitRead(read, () -> startRead(caller, read, respond, retryLater));
+            } else {
+                cloneRequests.handleRequest(
+                        call.request(), startWaiter.wrapResponder(call.request(), respond), retryLater);
+            }
+        });
         if (!runningCalls.isEmpty()) {
             markBusy();
         }
@@ -341,7 +348,9 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.OpenWriter open -> writer.openWriter(open, respond);
             case GroupRequest.DetachWriter detach ->
                 log.runUnderLease(() -> registration.detachWriter(detach, respond));
-            case GroupRequest.Attach attach -> log.runUnderLease(() -> attachDisk(attach, respond, retryLater));
+            case GroupRequest.Attach attach ->
+                registration.prepareAttach(
+                        attach, rivalId -> log.runUnderLease(() -> attachDisk(attach, rivalId, respond, retryLater)));
             case GroupRequest.AwaitAdmission admission ->
                 log.runUnderLease(() -> writer.awaitAdmission(admission, respond, retryLater));
             case GroupRequest.Read read -> log.runUnderLease(() -> reader.read(read, respond));
@@ -382,7 +391,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 log.runUnderLease(() -> respond.accept(new ServerChanges(context, servers).listServers()));
             case GroupRequest.ReadServerLogs read ->
                 servers.readLogs(read.serverName(), logs -> respond.accept(new GroupReply.Logs(logs)));
-            case GroupRequest.ChangeServer change -> new ServerChanges(context, servers).changeServer(change, respond);
+            case GroupRequest.ChangeServer change ->
+                new ServerChanges(context, servers).changeServer(change, handoverTargets, clientCheck, respond);
             case GroupRequest.TakeOver takeOver -> actions.takeOver(takeOver, respond);
             case GroupRequest.Release release -> actions.release(release, respond);
             case GroupRequest.StandDown standDown -> actions.standDown(standDown, respond);
@@ -394,12 +404,17 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         }
     }
 
-    private void attachDisk(GroupRequest.Attach request, Consumer<GroupReply> respond, Runnable retryLater) {
+    private void attachDisk(
+            GroupRequest.Attach request,
+            @Nullable Long rivalConnectionId,
+            Consumer<GroupReply> respond,
+            Runnable retryLater) {
         if (request.backupId() == null && clientCheck.defersAttaches()) {
             retryLater.run();
             return;
         }
-        registration.attachDisk(request, respond, () -> attachDisk(request, respond, retryLater));
+        registration.attachDisk(
+                request, rivalConnectionId, respond, () -> attachDisk(request, rivalConnectionId, respond, retryLater));
     }
 
     private void sendDescription(Consumer<GroupReply> respond, Supplier<GroupReply> buildReply) {
@@ -439,6 +454,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         if (!clientCheck.defersAttaches() && !mirror.awaitsRollbackCheck()) {
             servers.advance(nowMillis, mirror.isPeerReachable());
         }
+        handoverTargets.advance(nowMillis);
         startup.advance();
         actions.advance();
         resyncs.advance();

@@ -36,7 +36,7 @@ public enum JobAction {
     /** Removes the entries of NBD clients that, by the operator's confirmation, will not reconnect. */
     @Wire(30)
     @Stored("CLEAR_ATTACHMENTS")
-    CLEAR_ATTACHMENTS(Groups.ANY, Trait.IGNORES_AUDIT_LIMIT),
+    CLEAR_ATTACHMENTS(Groups.ANY, Trait.ACCEPTS_FORCE, Trait.IGNORES_AUDIT_LIMIT),
     /** Waits for an active group's managed servers. With {@code force}, they no longer wait for their dependencies. */
     @Wire(500)
     @Stored("START_SERVERS")

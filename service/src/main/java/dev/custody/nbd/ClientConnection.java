@@ -11,11 +11,13 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +64,19 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         return clientAddress;
     }
 
+    /** Returns the subject of the client's certificate, or null without TLS. */
+    @Nullable
+    String findCertificateSubject() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        try {
+            return tls == null
+                    ? null
+                    : tls.engine().getSession().getPeerPrincipal().getName();
+        } catch (SSLPeerUnverifiedException exception) {
+            throw new IllegalStateException("no verified certificate from " + clientAddress, exception);
+        }
+    }
+
     Channel getChannel() {
         return channel;
     }
@@ -71,7 +86,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         this.halfClosedInput = halfClosedInput;
     }
 
-    /** {@code listener} learns whether the client sent DISC. Any other end may be a proxy's, and the client may reconnect. */
+    /** {@code listener} learns whether the client sent DISC, with no error before it. Any other end may be a proxy's, and the client may reconnect. */
     void addEndListener(Consumer<Boolean> listener) {
         ended.thenAccept(listener);
     }

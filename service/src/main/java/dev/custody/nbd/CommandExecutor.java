@@ -23,11 +23,16 @@ final class CommandExecutor {
     private final DiskHandle disk;
     private final Features features;
     private final ByteBufAllocator allocator;
+    private boolean hasEncodedError;
 
     CommandExecutor(DiskHandle disk, Features features, ByteBufAllocator allocator) {
         this.disk = disk;
         this.features = features;
         this.allocator = allocator;
+    }
+
+    boolean hasEncodedError() {
+        return hasEncodedError;
     }
 
     /** Calls {@code onReply} once, possibly before returning. {@code payload} is the data of a valid write. */
@@ -121,7 +126,7 @@ final class CommandExecutor {
     private static String describeRemedy(DiskError error) {
         return switch (error) {
             case STALE_CLIENTS ->
-                ". A client from before the disk's content was replaced may remain. Next: stop the clients that `custody group show GROUP` names, and run `custody attachment clear GROUP`";
+                ". This client may have cached content that the disk no longer holds. Next: stop the clients that `custody group show GROUP` names, run `custody attachment clear GROUP`, and connect again";
             case NOT_OWNER ->
                 ". Only the server instance that owns the disk may write. Next: custody attachment list GROUP";
             default -> "";
@@ -129,6 +134,7 @@ final class CommandExecutor {
     }
 
     private ByteBuf encodeError(Request request, int errorCode, String message) {
+        hasEncodedError = true;
         if (!features.structuredReplies()) {
             return encodeSimpleHeader(request, errorCode, 0);
         }

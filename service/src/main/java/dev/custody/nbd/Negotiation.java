@@ -262,6 +262,7 @@ final class Negotiation implements Phase {
         cancelTimeout();
         ShardEndpoint shard = shards.get(export.getShardIndex());
         var features = new Features(structuredReplies, contextsByExport.getOrDefault(exportName, List.of()));
+        String subject = connection.findCertificateSubject();
         Consumer<AttachResult> handleResult = result -> acceptor.execute(() -> {
             switch (result) {
                 case AttachResult.Refused(var message) -> refuseExport(option, Protocol.REP_ERR_UNKNOWN, message);
@@ -272,7 +273,7 @@ final class Negotiation implements Phase {
             if (option == Protocol.OPT_INFO) {
                 shard.gateway().describeDisk(export, connection.getClientAddress(), handleResult);
             } else {
-                shard.gateway().attachDisk(export, connection.getClientAddress(), handleResult);
+                shard.gateway().attachDisk(export, connection.getClientAddress(), subject, handleResult);
             }
         });
     }

@@ -9,7 +9,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
-import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +20,6 @@ final class Transmission implements Phase, ShardMemory.Client {
     static final long MAX_SKIPPED_BYTES = 2L * Blocks.MAX_REQUEST_BYTES;
 
     private static final Logger LOG = LoggerFactory.getLogger(Transmission.class);
-    private static final Duration CLIENT_CLOSE_TIMEOUT = Duration.ofSeconds(1);
     private static final byte[] NO_PAYLOAD = new byte[0];
 
     /** Changes whenever the socket takes part of a reply. */
@@ -75,7 +73,7 @@ final class Transmission implements Phase, ShardMemory.Client {
     void startPhase() {
         // Clients shut down their output after DISC, and still expect the outstanding replies.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        disk.addRevocationListener(this::handleRevocation);
+        disk.addRevocationListener(this::startDraining);
         if (disk.isRevoked()) {
             startDraining();
         }
@@ -151,7 +149,8 @@ final class Transmission implements Phase, ShardMemory.Client {
         }
         Request request = Request.decodeHeader(input, input.readerIndex());
         if (request == null || request.command() == Protocol.CMD_DISC) {
-            if (request != null) {
+            // A client that retries on a new connection also sends DISC after an error, as ESHUTDOWN requires of it.
+            if (request != null && !executor.hasEncodedError() && !disk.isRevoked()) {
                 connection.recordDisconnect();
             }
             startDraining();
@@ -239,15 +238,6 @@ final class Transmission implements Phase, ShardMemory.Client {
         request.reservation().releaseReservation();
         if (draining) {
             closeIfDrained();
-        }
-    }
-
-    /** A tool exits at its first error. If it gets to send DISC, it is not taken for a guest that will reconnect. */
-    private void handleRevocation() {
-        if (disk.isUnguardedWriter() && channel.isOpen()) {
-            loop.schedule(CLIENT_CLOSE_TIMEOUT, this::startDraining);
-        } else {
-            startDraining();
         }
     }
 

@@ -1358,6 +1358,9 @@ components:
         current:
           type: [string, 'null']
           description: The clients of `GROUP/DISK` that have attached since then and not sent `NBD_CMD_DISC`.
+        fenced:
+          type: [string, 'null']
+          description: The other clients whose writes are refused, each with the reason.
     ServerCondition:
       description: Why a managed server of an active group is not confirmed as running
       type: object
@@ -1413,6 +1416,13 @@ components:
         request_id: {type: string, description: A repetition of the server's latest request changes nothing}
         action: {$ref: '#/components/schemas/ServerAction'}
         to_node: {type: [string, 'null'], description: Required by declare_handover and migrate}
+        instance_number:
+          type: [integer, 'null']
+          format: int64
+          description: For declare_handover, the instance number in the target's export names. Only that instance is admitted
+        if_detached:
+          type: boolean
+          description: Refuses complete_handover while any other connection could write, and cancel_handover while the target is attached
     ServerChangeView:
       type: object
       properties:
@@ -1852,6 +1862,10 @@ components:
             Adopt a new region of the same name in place of the stored peer. This region cannot inspect the new one, so
             check first that it is unpaired, or lists the stored peer in its predecessor_ids
           type: boolean
+        replaced_region_ids:
+          description: Those of the other region. Epochs start 1,000 higher for each. If absent, they are learnt across the link
+          type: [array, 'null']
+          items: {type: string, format: uuid}
     PinRequest:
       type: object
       additionalProperties: false
@@ -1980,6 +1994,10 @@ components:
           items: {type: string, format: uuid}
         version: {type: string, description: The answering node's release}
         feature_level: {type: integer, description: The highest that all the region's nodes support}
+        replaced_region_ids:
+          description: The regions that this one has given up
+          type: array
+          items: {type: string, format: uuid}
     GroupSpec:
       type: object
       properties:

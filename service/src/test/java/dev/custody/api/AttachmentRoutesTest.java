@@ -17,9 +17,9 @@ class AttachmentRoutesTest {
     @Test
     void describesClientsAndNamesTheNodesThatDidNotAnswer() {
         api.createGroups("orders");
-        var server = new AttachedClient("orders", "data", "orders/data@3", true, true, "local", null);
+        var server = new AttachedClient("orders", "data", "orders/data@3", true, true, "local", null, null);
         var reader = new AttachedClient(
-                "orders", "data", "backup:orders.e1-0000002a/data", false, false, "192.0.2.7:4711", null);
+                "orders", "data", "backup:orders.e1-0000002a/data", false, false, "192.0.2.7:4711", null, null);
         api.attachments = new RegionAttachments(
                 List.of(new RegionAttachments.Entry("north-2", reader), new RegionAttachments.Entry("north-1", server)),
                 List.of("north-3"));

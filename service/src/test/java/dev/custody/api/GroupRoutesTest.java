@@ -19,6 +19,7 @@ import dev.custody.api.model.RegionStatus;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryState;
 import dev.custody.model.SpecDifference;
@@ -208,7 +209,7 @@ class GroupRoutesTest {
                         WitnessStatus.NONE,
                         1,
                         1,
-                        1,
+                        FeatureLevels.SUPPORTED,
                         Map.of("0.4.0", List.of("north-1")),
                         Map.of("north-1", new NodeSpace(0, 0)),
                         Map.of(),

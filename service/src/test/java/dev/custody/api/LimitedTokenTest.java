@@ -76,7 +76,7 @@ class LimitedTokenTest {
         api.auditTrail.submitEvents(
                 List.of(new AuditEvent("1", 1, "alice", "release", "r", "payroll", "done", "")), () -> {});
         api.monitor.missingReplicas = List.of(new MissingReplica("payroll", 2, List.of(), List.of()));
-        var client = new AttachedClient("payroll", "data", "payroll/data@1", true, false, "local", null);
+        var client = new AttachedClient("payroll", "data", "payroll/data@1", true, false, "local", null, null);
         api.attachments = new RegionAttachments(List.of(new RegionAttachments.Entry("north-1", client)), List.of());
         api.authorization = "Bearer " + ApiFixture.LIMITED_TOKEN;
     }

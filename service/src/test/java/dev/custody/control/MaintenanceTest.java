@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.custody.control.Maintenance.GroupRecoveryResult;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.TestEnsemble;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.NodeId;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
@@ -716,6 +717,23 @@ class MaintenanceTest {
 
         assertThatThrownBy(() -> node.replacePeer(TestRegion.PEER, true, () -> null))
                 .hasMessageContaining("never accepts it again");
+    }
+
+    @Test
+    void countsTheReplacementsOfALostPeerToo() throws InterruptedException {
+        Region node = region.startPairedNodes(1).getFirst();
+        var second = new RegionIdentity(
+                "south",
+                new UUID(3, 4),
+                TestRegion.PEER.linkAddresses(),
+                List.of(),
+                List.of(new UUID(9, 9)),
+                FeatureLevels.SUPPORTED);
+        var third = new RegionIdentity("south", new UUID(5, 6), TestRegion.PEER.linkAddresses(), List.of());
+
+        assertThat(node.replacePeer(second, true, () -> null).replacementCount())
+                .isEqualTo(2);
+        assertThat(node.replacePeer(third, true, () -> null).replacementCount()).isEqualTo(3);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.custody.custody;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.model.CustodyState;
+import dev.custody.model.RegionPair;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -42,7 +43,8 @@ class RegionCustodyTest {
         RegionCustody custody = createLocal(CustodyState.STANDBY, localEpoch)
                 .observePeer(createPeer(CustodyState.ACTIVE, peerEpoch, FIRST), List.of(FIRST));
 
-        assertThat(custody.computeNextEpoch(issuesOddEpochs)).isEqualTo(expectedEpoch);
+        assertThat(custody.computeNextEpoch(new RegionPair("north", "south", issuesOddEpochs)))
+                .isEqualTo(expectedEpoch);
     }
 
     @ParameterizedTest

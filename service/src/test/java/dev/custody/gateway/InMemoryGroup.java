@@ -145,7 +145,7 @@ public final class InMemoryGroup {
     }
 
     public synchronized void openSessionOfAnotherGateway() {
-        var attachment = new Attachment(0, content.length, activeSinceEpoch, null, null, logIndex, 0, null);
+        var attachment = new Attachment(0, content.length, activeSinceEpoch, null, null, logIndex, 0, null, null);
         openWriter(new GroupRequest.OpenWriter(attachment, gatewayId + 1, sessionId + 1, sessionId));
     }
 
@@ -185,7 +185,7 @@ public final class InMemoryGroup {
         }
         var server = attach.epoch() == null ? null : new Attachment.ServerIdentity(null, null);
         var attachment =
-                new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0, null);
+                new Attachment(0, content.length, activeSinceEpoch, attach.backupId(), server, logIndex, 0, null, null);
         return new GroupReply.Attached(null, "", attachment, sessionId);
     }
 

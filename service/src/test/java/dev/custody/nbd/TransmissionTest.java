@@ -294,6 +294,22 @@ final class TransmissionTest {
         await().during(Duration.ofMillis(200)).until(() -> server.group.countUnguardedWriters() == 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAWriterRegisteredIfDisconnectFollowsAnError(boolean isRevoked) throws IOException {
+        RawClient client = server.attachClient(EXPORT_NAME, false);
+        if (isRevoked) {
+            server.group.startNewCustody();
+        }
+        assertThat(client.writeData(isRevoked ? 0 : Long.MAX_VALUE / 2, new byte[] {1}))
+                .isEqualTo(isRevoked ? Protocol.ESHUTDOWN : Protocol.ENOSPC);
+
+        client.sendBytes(encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
+        assertThat(client.isClosedByServer()).isTrue();
+
+        await().during(Duration.ofMillis(200)).until(() -> server.group.countUnguardedWriters() == 1);
+    }
+
     @Test
     void deliversRepliesAlthoughInputFollowsDisconnect() throws IOException {
         RawClient client = server.attachClient(EXPORT_NAME, false);

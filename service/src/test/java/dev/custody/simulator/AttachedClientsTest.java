@@ -11,6 +11,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
+import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -95,9 +96,46 @@ final class AttachedClientsTest {
     }
 
     @Test
-    void ignoresManagedServersAndReadersOfBackups() {
+    void refusesForAnUnmanagedClientOfAManagedServersDisk() {
         addDriver();
         awaitResult(startAttach(EXPORT_NAME + "@3", Duration.ZERO));
+
+        assertThat(restoreInPlace(false, false).reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"orders/data@3, REFUSED", "orders/data, REFUSED", "read-only:orders/data, DONE"})
+    void formerClientOfAManagedServersRemovedDiskBlocksItsName(String exportName, Outcome expectedOutcome) {
+        GroupSpec original = north.awaitDetail(GROUP_NAME).spec();
+        awaitResult(startAttach(exportName, Duration.ZERO));
+        addDriver();
+        List<DiskSpec> keptDisks = original.listDisks().stream()
+                .filter(disk -> !disk.name().equals("data"))
+                .toList();
+        var server = new ServerSpec("db", 1, "simulated", Map.of(), Map.of(), keptDisks);
+        var removal = new GroupRequest.ApplySpec(
+                Deployment.replaceServers(original, List.of(server), null),
+                false,
+                null,
+                false,
+                "remove",
+                "test",
+                true,
+                Map.of());
+        while (north.awaitReply(GROUP_NAME, removal).result().outcome() == Outcome.RUNNING) {
+            pair.scheduler.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(north.awaitDetail(GROUP_NAME).spec().listDisks()).isEqualTo(keptDisks);
+
+        assertThat(north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(original, false))
+                        .result()
+                        .outcome())
+                .isEqualTo(expectedOutcome);
+    }
+
+    @Test
+    void ignoresManagedServersAndReadersOfBackups() {
+        addDriver();
         awaitResult(startAttach("backup:" + backupId + "/data", Duration.ZERO));
 
         assertThat(restoreInPlace(false, false).outcome()).isEqualTo(Outcome.DONE);

@@ -19,6 +19,7 @@ final class DiskSet {
     private final List<DiskHandle> handles = new ArrayList<>();
     private final Runnable onFailure;
     private String attachedGroupName;
+    private boolean wasUnclearedAtAttach;
     private boolean closed;
 
     /** {@code onFailure} runs at the first refusal or error, after which no callback does. */
@@ -37,11 +38,13 @@ final class DiskSet {
             return;
         }
         attachedGroupName = groupName;
+        wasUnclearedAtAttach |= isUncleared();
         ExportName export = new ExportName(groupName, DISK_NAMES.get(handles.size()), epoch, backupId);
         process.loop()
                 .execute(() -> process.gateway().attachDisk(export, "local", result -> {
                     if (result instanceof AttachResult.Attached(DiskHandle handle)) {
                         handles.add(handle);
+                        wasUnclearedAtAttach |= isUncleared();
                         if (closed) {
                             handle.closeHandle();
                         }
@@ -134,7 +137,7 @@ final class DiskSet {
     private Consumer<DiskError> createWriteCallback(Runnable next) {
         BooleanSupplier mayLackSpace = process.region().watchSpaceShortage();
         // A write that was sent before the recovery is fenced instead.
-        boolean isUncleared = process.region().getUnclearedGroupNames().contains(attachedGroupName);
+        boolean isUncleared = wasUnclearedAtAttach || isUncleared();
         return error -> {
             if ((error == DiskError.NO_SPACE && mayLackSpace.getAsBoolean())
                     || (error == DiskError.STALE_CLIENTS && isUncleared)) {
@@ -143,6 +146,10 @@ final class DiskSet {
                 continueUnlessFailed(error, next);
             }
         };
+    }
+
+    private boolean isUncleared() {
+        return process.region().getUnclearedGroupNames().contains(attachedGroupName);
     }
 
     private void continueUnlessFailed(DiskError error, Runnable next) {

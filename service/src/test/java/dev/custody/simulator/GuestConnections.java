@@ -50,6 +50,11 @@ final class GuestConnections {
         return (tryWrite(0) ? 1 : 0) + (tryWrite(1) ? 1 : 0);
     }
 
+    void closeConnections() {
+        process.loop().execute(() -> handles.forEach(DiskHandle::closeHandle));
+        site.scheduler().runFor(Duration.ofMillis(200));
+    }
+
     private boolean isProcessAlive() {
         return node.isAlive() && node.getProcess().equals(process);
     }

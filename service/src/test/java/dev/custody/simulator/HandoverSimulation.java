@@ -99,8 +99,16 @@ final class HandoverSimulation implements SeededRun {
             assertThat(ending == Ending.COMPLETION || !target.isConnected())
                     .as("the target's first write succeeds")
                     .isTrue();
-            assertThat(migrations.changeServer(ServerAction.COMPLETE_HANDOVER, null))
-                    .isNull();
+            String refusal = migrations.changeServer(ServerAction.COMPLETE_HANDOVER, null);
+            if (refusal != null) {
+                assertThat(target.isConnected())
+                        .as("the target is connected after refusal=%s", refusal)
+                        .isFalse();
+                assertThat(migrations.changeServer(ServerAction.CANCEL_HANDOVER, null))
+                        .isNull();
+                fencedConnections.add(target);
+                return;
+            }
         }
         assertThat(migrations.changeServer(ServerAction.CANCEL_HANDOVER, null)).contains("already fenced");
         fencedConnections.add(guest);

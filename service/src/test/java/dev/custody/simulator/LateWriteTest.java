@@ -155,8 +155,11 @@ final class LateWriteTest {
                 .as("a server that reconnects with its epoch")
                 .isEqualTo(DiskError.STALE_CLIENTS);
         assertThat(current.writeByte(2)).isEqualTo(DiskError.STALE_CLIENTS);
+        server.abort();
+        current.process.loop().execute(current.handle::abortHandle);
         assertThat(pair.north.clearAttachments(PairFixture.GROUP_NAME).message())
                 .contains("before the recovery");
+        current = new Connection(1);
         assertThat(current.writeByte(2)).isNull();
         GroupReply.Attached recovered = pair.north.awaitReply(PairFixture.GROUP_NAME, attach);
         assertThat(recovered.attachment().logIndex()).isLessThan(abandoned.logIndex());

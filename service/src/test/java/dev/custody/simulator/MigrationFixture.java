@@ -23,6 +23,11 @@ final class MigrationFixture {
     }
 
     GroupRequest.ChangeServer createRequest(ServerAction action, String nodeName) {
+        return createRequest(action, nodeName, null, false);
+    }
+
+    GroupRequest.ChangeServer createRequest(
+            ServerAction action, String nodeName, Long instanceNumber, boolean ifDetached) {
         GroupReply.Servers servers = readServers();
         return new GroupRequest.ChangeServer(
                 servers.servers().getFirst().name(),
@@ -30,7 +35,9 @@ final class MigrationFixture {
                 nodeName,
                 "move-" + ++requestCount,
                 servers.logIndex(),
-                false);
+                false,
+                instanceNumber,
+                ifDetached);
     }
 
     /** Returns the refusal, or null. */

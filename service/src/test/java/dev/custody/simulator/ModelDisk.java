@@ -47,6 +47,11 @@ final class ModelDisk {
         loop.execute(handle::closeHandle);
     }
 
+    /** Ends the connection without DISC. */
+    void abort() {
+        loop.execute(handle::abortHandle);
+    }
+
     byte[] copyContent() {
         return expected.clone();
     }

@@ -94,7 +94,7 @@ final class Operator {
                 clearAttachments(groupName, onDone);
                 return;
             }
-            var parameters = new JobParameters(JobAction.CLEAR_ATTACHMENTS, false, groupName);
+            var parameters = new JobParameters(JobAction.CLEAR_ATTACHMENTS, true, groupName);
             String requestId = submitJob(parameters, reply.join(), null);
             backgroundRequestIds.add(requestId);
             watchJob(requestId, onDone, () -> clearAttachments(groupName, onDone));

@@ -106,6 +106,7 @@ class RecoveryPointTest {
 
         Map.Entry<String, ModelDisk> oldest = pointsById.firstEntry();
         completeJob(pair.north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(oldest.getKey()));
+        disk.abort();
         pair.north.clearAttachments(GROUP_NAME);
         var restored =
                 new ModelDisk(pair.north, GROUP_NAME, null, oldest.getValue().copyContent());

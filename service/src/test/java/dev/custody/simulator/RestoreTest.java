@@ -40,6 +40,7 @@ final class RestoreTest {
     private Site south;
     private String backupId;
     private byte[] backupContent;
+    private ModelDisk loser;
     private ModelDisk survivor;
     private int jobCount;
 
@@ -106,6 +107,7 @@ final class RestoreTest {
         runJob(south, GROUP_NAME, JobAction.RELEASE, JobTarget.NONE);
         runJob(north, GROUP_NAME, JobAction.TAKEOVER, JobTarget.NONE);
         pair.awaitMirrored(north, GROUP_NAME);
+        loser.abort();
         north.clearAttachments(GROUP_NAME);
         ModelDisk replaced = new ModelDisk(north, GROUP_NAME, null, survivor.copyContent());
         replaced.writeRandomRanges(10);
@@ -244,7 +246,7 @@ final class RestoreTest {
         pair = new PairFixture(seed, DISK_BYTES);
         north = pair.north;
         south = pair.south;
-        ModelDisk loser = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
+        loser = new ModelDisk(north, GROUP_NAME, null, new byte[DISK_BYTES]);
         loser.writeRandomRanges(60);
         if (seed % 2 == 1) {
             loser.writeDenseRange(1 << 20, 4 << 20);

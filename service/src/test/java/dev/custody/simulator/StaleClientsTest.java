@@ -9,6 +9,7 @@ import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
@@ -52,11 +53,55 @@ final class StaleClientsTest {
         assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
         assertThat(reconnected.tryWriteZeroes(0, 1)).isEqualTo(DiskError.STALE_CLIENTS);
         reconnected.checkAll();
-        assertThat(north.awaitStatus(GROUP_NAME).clientEntries().stale()).isEqualTo("local (disk data)");
+        assertThat(north.awaitStatus(GROUP_NAME).clientEntries().stale())
+                .isEqualTo("local (disk data), local (disk data)");
 
-        north.clearAttachments(GROUP_NAME);
+        checkClearAdmitsOnlyNewConnection(north, reconnected, EXPORT_NAME);
+    }
 
-        assertThat(reconnected.tryWrite()).isNull();
+    @Test
+    void forcedClearLeavesAConnectedClientUnableToWrite() {
+        replaceContentUnderClient(Replacement.FORCED_TAKEOVER);
+        ModelDisk reconnected = attachDisk(EXPORT_NAME);
+
+        assertThat(north.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, true, JobTarget.NONE)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+
+        assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isNull();
+    }
+
+    @Test
+    void clearIsRefusedWhileTheStaleConnectionItselfIsOpen() {
+        replaceContentUnderClient(Replacement.FORCED_TAKEOVER);
+
+        assertThat(north.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+    }
+
+    @Test
+    void clientStaysStaleIfItReconnectsBeforeItsFirstConnectionSendsDisconnect() {
+        ModelDisk client = replaceContentUnderClient(Replacement.FORCED_TAKEOVER);
+        attachDisk(EXPORT_NAME);
+
+        client.close();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void replacementRegionSkipsTheEpochsOfAGroupThatItsPeerNeverSaw() {
+        north.region().listNodes().forEach(SimulatedNode::crash);
+        var regions = new RegionPair("north", "south", true, FeatureLevels.SUPPORTED, 1);
+        Site replacement = Site.create(pair.scheduler, regions, pair.link, List.of(), _ -> {});
+        replacement.region().placeGroup("lost");
+
+        var creation = new GroupRequest.ApplySpec(Deployment.createSpec("lost", 60_000, true), false);
+
+        assertThat(replacement.awaitReply("lost", creation).result().epoch()).isEqualTo(1_001);
     }
 
     /** The replacement has none of the lost region's entries, and may have its addresses. */
@@ -106,8 +151,7 @@ final class StaleClientsTest {
 
         ModelDisk reconnected = attachDisk(EXPORT_NAME + suffix);
         assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
-        north.clearAttachments(GROUP_NAME);
-        assertThat(reconnected.tryWrite()).isNull();
+        checkClearAdmitsOnlyNewConnection(north, reconnected, EXPORT_NAME + suffix);
     }
 
     @Test
@@ -275,9 +319,20 @@ final class StaleClientsTest {
         var reconnected = new ModelDisk(standby, ExportName.parseName(EXPORT_NAME), new byte[1]);
         assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
 
-        standby.clearAttachments(GROUP_NAME);
+        checkClearAdmitsOnlyNewConnection(standby, reconnected, EXPORT_NAME);
+    }
 
-        assertThat(reconnected.tryWrite()).isNull();
+    private static void checkClearAdmitsOnlyNewConnection(Site site, ModelDisk reconnected, String exportName) {
+        assertThat(site.runJob(GROUP_NAME, JobAction.CLEAR_ATTACHMENTS, false, JobTarget.NONE)
+                        .reason())
+                .isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+        assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+
+        reconnected.abort();
+        site.clearAttachments(GROUP_NAME);
+
+        assertThat(new ModelDisk(site, ExportName.parseName(exportName), new byte[1]).tryWrite())
+                .isNull();
     }
 
     /** Returns the client, with north active again. */

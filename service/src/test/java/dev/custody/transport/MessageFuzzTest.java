@@ -9,6 +9,7 @@ import dev.custody.group.peer.PathMessage;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.ExternalClient;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -173,13 +174,25 @@ final class MessageFuzzTest {
                                 new GroupReply.Servers(
                                         List.of(new ServerStatus("g", "db", "vm", "a", null, handover)), 1)),
                         new GroupMessage.Call(
-                                id, 1, new GroupRequest.ChangeServer("db", ServerAction.MIGRATE, "a", "r", 1, false)),
+                                id,
+                                1,
+                                new GroupRequest.ChangeServer(
+                                        "db", ServerAction.MIGRATE, "a", "r", 1, false, 2L, true)),
                         new GroupMessage.Response(id, 1, new GroupReply.ServerChanged("a")),
                         new GroupMessage.Call(id, 1, new GroupRequest.DetachWriter(1)),
                         new GroupMessage.Call(
                                 id, 1, new GroupRequest.AwaitAdmission(new Attachment(0, 512, 0, null), true)),
                         new GroupMessage.ClientsAnswer(
-                                1, List.of(new AttachedClient("g", "data", "g/data", true, false, "local", 1L))),
+                                1,
+                                List.of(new AttachedClient(
+                                        "g",
+                                        "data",
+                                        "g/data",
+                                        true,
+                                        false,
+                                        "local",
+                                        1L,
+                                        new ExternalClient(1, "a", 1L, true, 2L)))),
                         new GroupMessage.Call(
                                 id,
                                 1,

@@ -80,7 +80,8 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
                         replacement.linkAddresses(),
                         replacement.apiAddresses(),
                         replacement.featureLevel(),
-                        true));
+                        true,
+                        null));
     }
 
     /** A region that has been replaced is still paired with the survivor too, and release 0.2.0 left no record of it there. */

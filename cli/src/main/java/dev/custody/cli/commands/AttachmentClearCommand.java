@@ -5,6 +5,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "clear",
@@ -13,6 +14,17 @@ import picocli.CommandLine.Mixin;
 final class AttachmentClearCommand extends RoleJobCommand {
     @Mixin
     private RegionFilter regionFilter;
+
+    @Option(
+            names = "--force",
+            description =
+                    "Clear although such a client is listed as connected, as after the loss of its host. That connection can never write.")
+    private boolean force;
+
+    @Override
+    boolean isForced() {
+        return force;
+    }
 
     @Override
     int runCommand(ClusterClient cluster) {

@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.api.model.ServerChangeRequest;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.MaintenanceClient;
@@ -24,26 +25,30 @@ final class AttachmentHandoverCommand extends ServerChangeCommand {
 
     @Option(
             names = "--if-detached",
-            description = "With --complete: refuse unless only the target's connections can write.")
-    private boolean requiresDetachedSource;
+            description = "With --complete or --cancel: refuse while the side that it would fence is attached.")
+    private boolean ifDetached;
+
+    @Option(
+            names = "--instance",
+            paramLabel = "NUMBER",
+            description = "The instance number in the target's export names. Only that instance is admitted.")
+    private @Nullable Long instanceNumber;
+
+    @Override
+    ServerChangeRequest createRequest(ServerAction action, @Nullable String targetNode) {
+        return new ServerChangeRequest(changeOptions.getRequestId(), action, targetNode, instanceNumber, ifDetached);
+    }
 
     @Override
     int runMaintenance(MaintenanceClient client) {
         if (cancel && complete) {
             throw new CommandException(ExitCode.USAGE, "pass only one of --cancel and --complete");
         }
-        if (requiresDetachedSource && !complete) {
-            throw new CommandException(ExitCode.USAGE, "--if-detached applies only to --complete");
+        if (ifDetached && !complete && !cancel) {
+            throw new CommandException(ExitCode.USAGE, "--if-detached applies only to --complete and --cancel");
         }
-        if (requiresDetachedSource) {
-            String targetName = client.findSoleWritingNode(server.getGroupName(), server.getServerName());
-            if (targetName == null || (nodeName != null && !nodeName.equals(targetName))) {
-                throw new CommandException(
-                        ExitCode.REFUSED,
-                        "the source may still be attached; see `custody attachment list %s`"
-                                .formatted(server.getGroupName()));
-            }
-            return runChange(client, ServerAction.COMPLETE_HANDOVER, targetName);
+        if (instanceNumber != null && (complete || cancel)) {
+            throw new CommandException(ExitCode.USAGE, "--instance applies only to a declaration");
         }
         if (cancel || complete) {
             return runChange(client, cancel ? ServerAction.CANCEL_HANDOVER : ServerAction.COMPLETE_HANDOVER, nodeName);

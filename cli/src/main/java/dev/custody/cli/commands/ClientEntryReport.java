@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import dev.custody.cli.client.MergedGroup;
+import dev.custody.model.ClientEntries;
 import dev.custody.model.NameLists;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,18 +13,20 @@ record ClientEntryReport(
         String group,
         String region,
         @Nullable String stale,
-        @Nullable String current) {
+        @Nullable String current,
+        @Nullable String fenced) {
     /** Omits the sides that have no entry. */
     static List<ClientEntryReport> listReports(List<MergedGroup> groups) {
         List<ClientEntryReport> reports = new ArrayList<>();
         for (MergedGroup group : groups) {
             group.regions().forEach((regionName, side) -> {
-                if (side != null && side.clientEntries().describeAllClients() != null) {
+                if (side != null && !side.clientEntries().equals(ClientEntries.NONE)) {
                     reports.add(new ClientEntryReport(
                             group.name(),
                             regionName,
                             side.clientEntries().stale(),
-                            side.clientEntries().current()));
+                            side.clientEntries().current(),
+                            side.clientEntries().fenced()));
                 }
             });
         }
@@ -32,7 +35,7 @@ record ClientEntryReport(
 
     static List<String> listStaleGroupNames(List<MergedGroup> groups) {
         return listReports(groups).stream()
-                .filter(report -> report.stale() != null)
+                .filter(report -> report.stale() != null || report.fenced() != null)
                 .map(ClientEntryReport::group)
                 .distinct()
                 .toList();
@@ -42,7 +45,7 @@ record ClientEntryReport(
         List<String> names = listStaleGroupNames(groups);
         return names.isEmpty()
                 ? ""
-                : "%nStale clients may remain, so GROUP/DISK refuses writes in their region: %s%n"
+                : "%nStale clients may remain, so some writes are refused in their region: %s%n"
                                 .formatted(NameLists.abbreviateNames(names))
                         + "Stop those that `custody attachment list` names, and run: custody attachment clear GROUPS";
     }
@@ -56,7 +59,12 @@ record ClientEntryReport(
                 ? ""
                 : "%1$s/DISK refuses writes in %2$s because of stale clients: %3$s%n  Stop them, and run: custody attachment clear %1$s --region %2$s%n"
                         .formatted(group, region, stale);
+        String fencedLines = fenced == null
+                ? ""
+                : "%1$s refuses the writes of these clients in %2$s: %3$s%n  Stop those with outdated caches, and run: custody attachment clear %1$s --region %2$s%n"
+                        .formatted(group, region, fenced);
         return staleLines
+                + fencedLines
                 + (current == null
                         ? ""
                         : "Clients of %s in %s without @EPOCH, which are connected or may reconnect: %s%n"

@@ -23,8 +23,12 @@ abstract class ServerChangeCommand extends MaintenanceCommand {
 
     final ServerChangeView sendChange(
             MaintenanceClient client, ServerAction action, @Nullable String nodeName, boolean dryRun) {
-        var request = new ServerChangeRequest(changeOptions.getRequestId(), action, nodeName);
-        return client.changeServer(server.getGroupName(), server.getServerName(), request, dryRun);
+        return client.changeServer(
+                server.getGroupName(), server.getServerName(), createRequest(action, nodeName), dryRun);
+    }
+
+    ServerChangeRequest createRequest(ServerAction action, @Nullable String nodeName) {
+        return new ServerChangeRequest(changeOptions.getRequestId(), action, nodeName);
     }
 
     /** Returns an {@link ExitCode}. */

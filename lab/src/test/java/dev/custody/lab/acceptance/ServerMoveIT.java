@@ -68,12 +68,12 @@ class ServerMoveIT {
     private void checkHook() throws Exception {
         try (NbdClient source = connectGateway(0)) {
             runHook("north-2", "migrate");
-            try (NbdClient failedTarget = connectGateway(1)) {
-                runHook("north-2", "stopped");
-                assertThatIOException().isThrownBy(() -> failedTarget.write(0, DATA));
-            }
-            runHook("north-3", "migrate");
-            try (NbdClient target = connectGateway(2)) {
+            connectGateway(1).close();
+            runHook("north-2", "stopped");
+            assertThat(readServer(0).handover().phase()).isEqualTo(Phase.CANCELLED);
+            // The next target shares the source's node.
+            runHook("north-1", "migrate");
+            try (NbdClient target = connectGateway(0)) {
                 // The hook of the failed target runs late.
                 runHook("north-2", "stopped");
                 source.write(0, DATA);
@@ -88,8 +88,8 @@ class ServerMoveIT {
     }
 
     private void checkCompletionFencesAttachedSource(NbdClient source) throws Exception {
-        runHook("north-1", "migrate");
-        try (NbdClient target = connectGateway(0)) {
+        runHook("north-3", "migrate");
+        try (NbdClient target = connectGateway(2)) {
             source.write(0, DATA);
 
             cluster.runCustody("attachment", "handover", "--region", NORTH, "--complete", "orders/db")
@@ -164,7 +164,7 @@ class ServerMoveIT {
                                 .toAbsolutePath()
                                 .toString(),
                         operation,
-                        "<domain><metadata><custody:server xmlns:custody='urn:custody'>orders/db</custody:server></metadata></domain>")
+                        "<domain><metadata><c:server xmlns:c='urn:custody'>\n  orders/db\n</c:server></metadata></domain>")
                 .assertSuccess();
     }
 

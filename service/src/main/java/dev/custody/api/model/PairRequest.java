@@ -1,5 +1,6 @@
 package dev.custody.api.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param apiAddresses if null, they are learnt across the link
  * @param featureLevel if null, the level of release 0.4.0
  * @param replace adopts a new region of the same name in place of the stored peer
+ * @param replacedRegionIds the regions that the other one has given up; if null, they are learnt across the link
  */
 public record PairRequest(
         String name,
@@ -18,9 +20,18 @@ public record PairRequest(
         Map<String, String> linkAddresses,
         @Nullable List<String> apiAddresses,
         @Nullable Integer featureLevel,
-        boolean replace) {
+        boolean replace,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        List<UUID> replacedRegionIds) {
     public static PairRequest describePeer(RegionView peer) {
         return new PairRequest(
-                peer.name(), peer.regionId(), peer.linkAddresses(), peer.apiAddresses(), peer.featureLevel(), false);
+                peer.name(),
+                peer.regionId(),
+                peer.linkAddresses(),
+                peer.apiAddresses(),
+                peer.featureLevel(),
+                false,
+                peer.replacedRegionIds());
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param predecessorIds the regions that the peer had replaced when it was last heard; null before 0.3.0
  * @param version the answering node's release; null before 0.3.0
  * @param featureLevel the highest that all the region's nodes support
+ * @param replacedRegionIds the regions that this one has given up; null before 0.5.0
  */
 public record RegionView(
         String name,
@@ -27,4 +28,5 @@ public record RegionView(
         @Nullable UUID peerRegionId,
         @Nullable List<UUID> predecessorIds,
         @Nullable String version,
-        int featureLevel) {}
+        int featureLevel,
+        @Nullable List<UUID> replacedRegionIds) {}

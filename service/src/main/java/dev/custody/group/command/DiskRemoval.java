@@ -8,6 +8,7 @@ import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
@@ -60,7 +61,7 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
                                     .formatted(newLayout.diskNames().size(), Blocks.MAX_DISK_COUNT));
         }
         for (int diskNumber : newLayout.listDiskNumbersMissingIn(layout.spec())) {
-            if (!request.force() && context.getProposed().getRemovedDisks().mayHaveFormerClient(diskNumber)) {
+            if (!request.force() && mayHaveFormerClient(diskNumber)) {
                 return context.getRules()
                         .refuse(
                                 RefusalReason.CLIENTS_ATTACHED,
@@ -76,6 +77,14 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
         return refusal != null
                 ? refusal
                 : rules.checkRecoveryPoint(context.getProposedEpoch(), Backup.Cause.REMOVE_DISKS);
+    }
+
+    private boolean mayHaveFormerClient(int diskNumber) {
+        GroupState state = context.getProposed();
+        List<String> diskNames = getLayout().diskNames();
+        return state.getRemovedDisks().mayHaveFormerClient(diskNumber)
+                || (diskNumber < diskNames.size()
+                        && state.getUnguardedWriters().hasWriterOf(diskNames.get(diskNumber)));
     }
 
     /** Lists the managed servers that lose a disk, and can still flush to it. An instance on a node that is down is only fenced. */

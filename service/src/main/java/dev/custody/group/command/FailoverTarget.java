@@ -57,7 +57,7 @@ final class FailoverTarget {
 
     private void takeOver(CustodyRecord release, @Nullable RecoveryTimeline peerTimeline) {
         GroupState state = context.getProposed();
-        long epoch = state.getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
+        long epoch = state.getCustody().computeNextEpoch(context.getRegions());
         // Each region has its own request IDs, and an unrelated request must keep its entry. No job's ID has a slash.
         String requestId = state.getRequests().findEntry(release.requestId()) == null
                 ? release.requestId()

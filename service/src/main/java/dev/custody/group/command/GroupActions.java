@@ -187,7 +187,7 @@ public final class GroupActions {
             case START_DRILL ->
                 new DrillAction(clones, backup, mirror.findSnapshotAgeMillis(), target.startServers(), force);
             case START_SERVERS -> new ServerStartup.StartAction(startup, force);
-            case CLEAR_ATTACHMENTS -> clientCheck.new ClearAction();
+            case CLEAR_ATTACHMENTS -> new ClearAttachmentsAction(context, clientCheck, force);
             case KEEP_BRANCH -> new KeepBranchAction(context);
             case CREATE_BACKUP ->
                 new CreateAction(

@@ -98,7 +98,7 @@ record RestoreInPlaceAction(
     private void logRestore(AttemptRun run, StopResult unstoppedServers, Set<Long> closedConnectionIds) {
         String backupId = backup.label().id();
         RegionCustody custody = context.getProposed().getCustody();
-        long epoch = custody.computeNextEpoch(context.getRegions().issuesOddEpochs());
+        long epoch = custody.computeNextEpoch(context.getRegions());
         String newBackupId = run.generateBackupId();
         if (!run.attempt().dryRun()) {
             UnmanagedClientCheck.clearUnguardedWriters(context, closedConnectionIds);

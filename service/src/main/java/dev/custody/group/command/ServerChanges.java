@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
+import dev.custody.group.io.HandoverTargets;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest.ChangeServer;
+import dev.custody.group.rpc.RegionAttachments;
+import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.DiskOwners.Owner;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -16,6 +19,7 @@ import dev.custody.group.state.Handover;
 import dev.custody.group.state.ServerStops;
 import dev.custody.mirror.Layout;
 import dev.custody.model.DriverType;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.HandoverStatus.Kind;
 import dev.custody.model.HandoverStatus.Phase;
@@ -55,12 +59,29 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
         return new GroupReply.Servers(statuses, state.getLogIndex());
     }
 
-    public void changeServer(ChangeServer request, Consumer<GroupReply> respond) {
-        var reply = new GroupReply.ServerChanged(applyChange(request));
+    /** The end or the replacement of an external handover depends on the open connections, so attaches wait meanwhile. */
+    public void changeServer(
+            ChangeServer request,
+            HandoverTargets targets,
+            UnmanagedClientCheck clientCheck,
+            Consumer<GroupReply> respond) {
+        Handover latest = context.getProposed().getHandovers().findHandover(request.serverName());
+        boolean isPlainCancellation = request.action() == ServerAction.CANCEL_HANDOVER && !request.ifDetached();
+        if (latest == null || latest.guard() == null || isPlainCancellation) {
+            decideChange(request, null, respond);
+        } else {
+            targets.removeClosedTargets(clientCheck.<RegionAttachments>deferAttachesUntil(
+                    attachments -> decideChange(request, attachments, respond)));
+        }
+    }
+
+    private void decideChange(
+            ChangeServer request, @Nullable RegionAttachments attachments, Consumer<GroupReply> respond) {
+        var reply = new GroupReply.ServerChanged(applyChange(request, attachments));
         context.publish(() -> respond.accept(reply));
     }
 
-    private @Nullable String applyChange(ChangeServer request) {
+    private @Nullable String applyChange(ChangeServer request, @Nullable RegionAttachments attachments) {
         GroupState state = context.getProposed();
         if (!state.getCustody().current().isActive()) {
             return "the group is not active in region " + context.getRegions().localRegion();
@@ -76,7 +97,7 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
                     .formatted(latest.status().requestId());
         }
         if (request.action() == ServerAction.COMPLETE_HANDOVER || request.action() == ServerAction.CANCEL_HANDOVER) {
-            return latest == null ? "it has no handover" : endHandover(request, latest);
+            return latest == null ? "it has no handover" : endHandover(request, latest, attachments);
         }
         if (latest != null && isRepeated) {
             return checkRepetition(request, latest.status());
@@ -101,8 +122,55 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
         if (server.driver() != null) {
             return "it has a driver; use `custody server migrate`";
         }
-        declareHandover(request, requireNonNull(request.nodeName()), server.listDiskNames(), null);
-        return null;
+        String refusal = checkInstanceNumber(request.instanceNumber(), server, latest);
+        if (refusal == null) {
+            declareHandover(request, requireNonNull(request.nodeName()), server.listDiskNames(), null);
+        }
+        return refusal;
+    }
+
+    private @Nullable String checkInstanceNumber(@Nullable Long number, ServerSpec server, @Nullable Handover latest) {
+        if (number == null) {
+            return null;
+        }
+        if (!context.hasFeatureLevel(FeatureLevels.SECOND)) {
+            return "an instance number needs release 0.5.0 on all nodes of both regions";
+        }
+        // The declaration cancels a pending handover, which fences the number of that one's target.
+        Long pendingNumber =
+                latest == null || latest.guard() == null ? null : latest.guard().instanceNumber();
+        DiskOwners owners = context.getProposed().getOwners();
+        boolean isUsable = server.listDiskNames().stream()
+                .map(getLayout().diskNames()::indexOf)
+                .allMatch(diskNumber -> owners.canClaimDisk(diskNumber, number)
+                        ? pendingNumber == null || number > pendingNumber
+                        : owners.acceptsInstance(diskNumber, number));
+        return isUsable
+                ? null
+                : "instance number %d is fenced, or an earlier handover has used it; give the target a higher one"
+                        .formatted(number);
+    }
+
+    /** A cancellation fences the target, and a completion every other connection. */
+    private @Nullable String checkDetached(
+            Handover handover, boolean completes, @Nullable RegionAttachments attachments) {
+        if (attachments == null || handover.guard() == null) {
+            return "--if-detached needs an external handover that was declared while all nodes of both regions ran release 0.5.0";
+        }
+        if (!completes) {
+            return handover.targets().isEmpty() ? null : "its target may still be attached";
+        }
+        List<String> diskNames = handover.diskNumbers().stream()
+                .map(getLayout().diskNames()::get)
+                .toList();
+        boolean hasOtherWriter = attachments.entries().stream()
+                .filter(entry -> entry.client().writable()
+                        && diskNames.contains(entry.client().diskName()))
+                .anyMatch(entry -> handover.targets().values().stream()
+                        .noneMatch(target -> entry.hasConnectionId(target.connectionId())));
+        return hasOtherWriter || !attachments.unreachableNodes().isEmpty()
+                ? "the source may still be attached; see `custody attachment list %s`".formatted(context.getGroupName())
+                : null;
     }
 
     private static @Nullable String checkRepetition(ChangeServer request, HandoverStatus latest) {
@@ -114,7 +182,8 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
                 : "request %s has already made another change".formatted(request.requestId());
     }
 
-    private @Nullable String endHandover(ChangeServer request, Handover handover) {
+    private @Nullable String endHandover(
+            ChangeServer request, Handover handover, @Nullable RegionAttachments attachments) {
         HandoverStatus status = handover.status();
         boolean completes = request.action() == ServerAction.COMPLETE_HANDOVER;
         if (!matchesTarget(request, status)) {
@@ -132,8 +201,12 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
             return "a managed server's migration completes by itself";
         }
         if (completes && handover.targets().size() < handover.diskNumbers().size()) {
-            return "only %d of its %d disks have been attached on node %s"
+            return "only %d of its %d disks are attached on node %s"
                     .formatted(handover.targets().size(), handover.diskNumbers().size(), status.toNode());
+        }
+        String refusal = request.ifDetached() ? checkDetached(handover, completes, attachments) : null;
+        if (refusal != null) {
+            return refusal;
         }
         proposeUnlessDryRun(
                 request,
@@ -212,7 +285,10 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
                         request.serverName(),
                         new HandoverStatus(request.requestId(), getKind(request), nodeName, Phase.PENDING, ""),
                         diskNames.stream().map(getLayout().diskNames()::indexOf).toList(),
-                        instances));
+                        instances,
+                        getKind(request) == Kind.EXTERNAL && context.hasFeatureLevel(FeatureLevels.SECOND)
+                                ? Handover.TargetGuard.create(request.instanceNumber())
+                                : null));
     }
 
     private static Kind getKind(ChangeServer request) {

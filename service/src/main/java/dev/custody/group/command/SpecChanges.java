@@ -135,8 +135,7 @@ public final class SpecChanges {
         refusal = refusal != null ? refusal : UnmanagedClientCheck.checkCreation(context, force);
         return refusal != null
                 ? CommandResults.createRefused(refusal, custody.current().epoch(), null)
-                : CommandResults.createDone(
-                        "created", custody.computeNextEpoch(context.getRegions().issuesOddEpochs()));
+                : CommandResults.createDone("created", custody.computeNextEpoch(context.getRegions()));
     }
 
     /** Asks the sources of new disks, and then the peer if disks are removed. Every check is repeated after those waits. */
@@ -250,9 +249,7 @@ public final class SpecChanges {
     }
 
     private CommandResult createGroup(GroupRequest.ApplySpec request, List<DiskOrigins.Retention> retentions) {
-        long firstEpoch = context.getProposed()
-                .getCustody()
-                .computeNextEpoch(context.getRegions().issuesOddEpochs());
+        long firstEpoch = context.getProposed().getCustody().computeNextEpoch(context.getRegions());
         if (!request.dryRun()) {
             long timeMillis = context.getLoop().getWallClockMillis();
             UnmanagedClientCheck.clearUnguardedWriters(context);

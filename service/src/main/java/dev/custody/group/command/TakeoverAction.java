@@ -76,7 +76,7 @@ record TakeoverAction(
         if (sealsReseed && !run.attempt().dryRun()) {
             standDowns.sealStandDown();
         }
-        long epoch = getCustody().computeNextEpoch(context.getRegions().issuesOddEpochs());
+        long epoch = getCustody().computeNextEpoch(context.getRegions());
         StoredBackup backup = context.getProposed().findRecoveryBackup();
         String backupId = backup == null ? null : backup.label().id();
         run.finish(

@@ -2,24 +2,17 @@ package dev.custody.group.command;
 
 import dev.custody.custody.Refusal;
 import dev.custody.group.primary.AttemptRun;
-import dev.custody.group.primary.ChangeRules;
-import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
-import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.group.state.GroupCommand;
-import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
-import dev.custody.mirror.Layout;
 import dev.custody.model.NameLists;
 import dev.custody.model.RefusalReason;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +61,7 @@ public final class UnmanagedClientCheck {
         });
     }
 
-    private void queryGateways(Consumer<RegionAttachments> callback) {
+    void queryGateways(Consumer<RegionAttachments> callback) {
         queries.startQuery(context.getGroupName(), deferAttachesUntil(attachments -> {
             if (!context.isStopped()) {
                 callback.accept(attachments);
@@ -81,49 +74,19 @@ public final class UnmanagedClientCheck {
      * entry, because its client would otherwise be unknown at the next replacement of the content.
      */
     void findClosedConnections(Consumer<Set<Long>> callback) {
-        Set<Long> connectionIds = new HashSet<>(context.getProposed().listCurrentConnectionIds());
+        List<Long> connectionIds = context.getProposed().listCurrentConnectionIds();
         if (connectionIds.isEmpty()) {
-            callback.accept(connectionIds);
+            callback.accept(Set.of());
             return;
         }
-        queryGateways(attachments -> {
-            attachments
-                    .entries()
-                    .forEach(entry -> connectionIds.remove(entry.client().connectionId()));
-            callback.accept(attachments.unreachableNodes().isEmpty() ? connectionIds : Set.of());
-        });
+        queryGateways(attachments -> callback.accept(selectClosedConnections(connectionIds, attachments)));
     }
 
-    final class ClearAction implements GroupAction {
-        @Override
-        public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
-            return context.getRules().checkEpoch(context.getProposed().getCustody(), expectedEpoch);
-        }
-
-        @Override
-        public void execute(AttemptRun run) {
-            findClosedConnections(closedIds -> {
-                if (run.isAllowed()) {
-                    run.finishAsDone(describeClear(closedIds), entry -> createClear(context, entry, closedIds));
-                }
-            });
-        }
-    }
-
-    private String describeClear(Set<Long> closedIds) {
-        GroupState state = context.getProposed();
-        List<String> cleared = new ArrayList<>(
-                Stream.ofNullable(context.describeClientEntries().stale()).toList());
-        List<String> kept = new ArrayList<>();
-        for (long connectionId : state.listCurrentConnectionIds()) {
-            (closedIds.contains(connectionId) ? cleared : kept)
-                    .add(state.getUnguardedWriters().getDescription(connectionId));
-        }
-        String region = context.getRegions().localRegion();
-        return (cleared.isEmpty()
-                        ? "no stale or closed connection is known in " + region
-                        : "cleared in %s: %s".formatted(region, NameLists.abbreviateNames(cleared)))
-                + (kept.isEmpty() ? "" : "; may still be connected, and may write: " + NameLists.abbreviateNames(kept));
+    /** {@code connectionIds} must have been logged before the query started. */
+    static Set<Long> selectClosedConnections(List<Long> connectionIds, RegionAttachments attachments) {
+        Set<Long> closedIds = new HashSet<>(connectionIds);
+        attachments.entries().forEach(entry -> closedIds.remove(entry.client().connectionId()));
+        return attachments.unreachableNodes().isEmpty() ? closedIds : Set.of();
     }
 
     /** {@code region} is a placeholder of a message template. */
@@ -171,8 +134,7 @@ public final class UnmanagedClientCheck {
         }
     }
 
-    private static GroupCommand createClear(
-            PrimaryContext context, RequestTable.@Nullable Entry request, Set<Long> closedIds) {
+    static GroupCommand createClear(PrimaryContext context, RequestTable.@Nullable Entry request, Set<Long> closedIds) {
         List<Long> keptIds = context.getProposed().listCurrentConnectionIds().stream()
                 .filter(id -> !closedIds.contains(id))
                 .toList();
@@ -181,9 +143,8 @@ public final class UnmanagedClientCheck {
 
     private @Nullable Refusal findRefusal(RegionAttachments attachments) {
         List<String> clients = attachments.entries().stream()
-                .filter(entry -> entry.client().writable() && !isManaged(entry.client()))
-                .map(entry -> "%s (disk %s, through %s)"
-                        .formatted(entry.client().address(), entry.client().diskName(), entry.node()))
+                .filter(entry -> entry.client().isUnmanagedWriter())
+                .map(RegionAttachments.Entry::describeClient)
                 .toList();
         if (!clients.isEmpty()) {
             return createRefusal("clients that Custody does not manage are attached to {group}: %s. Next: stop them"
@@ -197,18 +158,6 @@ public final class UnmanagedClientCheck {
                 ? null
                 : createRefusal("%s did not answer, and may have clients of {group}. Next: start or remove that node"
                         .formatted(NameLists.abbreviateNames(attachments.unreachableNodes())));
-    }
-
-    /** A managed server that release 0.1.0 started has an epoch in its export name, but no instance ID. */
-    private boolean isManaged(AttachedClient client) {
-        Layout layout = context.getCommitted().getChain().getLayout();
-        return client.managed()
-                || (client.connectionId() == null
-                        && layout != null
-                        && layout.spec().servers().stream()
-                                .filter(server -> server.driver() != null)
-                                .flatMap(server -> server.disks().stream())
-                                .anyMatch(disk -> disk.name().equals(client.diskName())));
     }
 
     private Refusal createRefusal(String template) {

@@ -98,7 +98,8 @@ public final class DiskReader {
                         : new Attachment.ServerIdentity(request.instanceId(), request.instanceNumber()),
                 state.getLogIndex(),
                 context.getRecoveryTerm(),
-                null);
+                null,
+                request.connection() == null ? null : request.connection().client());
         return new Attached(null, "", attachment, state.getWriter(diskNumber).sessionId());
     }
 

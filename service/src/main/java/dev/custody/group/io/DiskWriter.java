@@ -25,6 +25,7 @@ import dev.custody.storage.CorruptDataException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class DiskWriter {
     private final WriteCredits credits;
     private final UncommittedWrites uncommittedWrites;
     private final WriteCombiner combiner;
+    private final ClientFence clientFence;
 
     /** When a write first found no space; null once a later one has found enough. */
     private @Nullable Long shortageStartMillis;
@@ -63,6 +65,7 @@ public final class DiskWriter {
         this.credits = credits;
         this.uncommittedWrites = uncommittedWrites;
         combiner = new WriteCombiner(context, lag, rateLimiter);
+        clientFence = new ClientFence(context);
     }
 
     public void openWriter(GroupRequest.OpenWriter request, Consumer<GroupReply> respond) {
@@ -76,9 +79,7 @@ public final class DiskWriter {
             error = DiskError.STALE_ATTACHMENT;
         }
         // A gateway must be able to fence its own session, so that a refused write cannot take effect after a clear.
-        if (error == null
-                && !request.replacesFailedSession()
-                && state.getUnguardedWriters().refusesWrites(request.attachment())) {
+        if (error == null && !request.replacesFailedSession() && clientFence.refusesWrites(request.attachment())) {
             error = DiskError.STALE_CLIENTS;
         }
         if (error == null && state.getWriter(diskNumber).sessionId() == request.expectedSessionId()) {
@@ -218,7 +219,7 @@ public final class DiskWriter {
         if (attachment.recoveryTerm() != context.getRecoveryTerm()) {
             return DiskError.WRITER_FENCED;
         }
-        if (state.getUnguardedWriters().refusesWrites(attachment)) {
+        if (clientFence.refusesWrites(attachment)) {
             return DiskError.STALE_CLIENTS;
         }
         context.propose(new GroupCommand.CompleteHandover(handover.serverName()));
@@ -265,12 +266,13 @@ public final class DiskWriter {
         if (writer.sessionId() != request.sessionId()) {
             return DiskError.WRITER_FENCED;
         }
-        if (context.getProposed().getUnguardedWriters().refusesWrites(request.attachment())) {
+        if (clientFence.refusesWrites(request.attachment())) {
             return DiskError.STALE_CLIENTS;
         }
-        return context.getProposed().isStale(request.attachment(), writer.gatewayId())
-                ? DiskError.STALE_ATTACHMENT
-                : null;
+        if (context.getProposed().isStale(request.attachment(), writer.gatewayId())) {
+            return DiskError.STALE_ATTACHMENT;
+        }
+        return HandoverTargets.fenceSourceIfRead(context, request) ? DiskError.NOT_OWNER : null;
     }
 
     /** Logs and answers {@code first} and the writes that share its entry, or returns why {@code first} is refused. */
@@ -282,7 +284,7 @@ public final class DiskWriter {
             }
             shortageStartMillis = null;
         }
-        List<QueuedWrite> writes = combiner.collectWrites(first, next -> checkWrite(next, getWriter(next)) == null);
+        List<QueuedWrite> writes = combiner.collectWrites(first, next -> canCombine(request, next));
         BlockBatch blocks;
         try {
             blocks = encodeWrites(writes);
@@ -300,6 +302,7 @@ public final class DiskWriter {
             // Zeroes cross the link as a range, and a smaller write as a whole block.
             lag.chargeWrite(request.isZeroing() ? 0 : Math.max(BLOCK_BYTES, dataBytes));
         }
+        clientFence.recordWriter(request.attachment());
         context.propose(
                 new GroupCommand.WriteBlocks(
                         request.attachment().diskNumber(),
@@ -312,6 +315,13 @@ public final class DiskWriter {
             write.endWait();
         }
         return null;
+    }
+
+    /** The check of another client's write may depend on the entry that {@code first} is about to log, and a fence must follow that entry. */
+    private boolean canCombine(GroupRequest.Write first, GroupRequest.Write next) {
+        return Objects.equals(first.attachment().client(), next.attachment().client())
+                && HandoverTargets.findHandoverWithRead(context, next) == null
+                && checkWrite(next, getWriter(next)) == null;
     }
 
     private BlockBatch encodeWrites(List<QueuedWrite> writes) {

@@ -207,6 +207,10 @@ public final class PrimaryContext {
         return requireNonNull(shard.regionPair().get(), "a group exists in a region that is not paired");
     }
 
+    public boolean hasFeatureLevel(int featureLevel) {
+        return getRegions().featureLevel() >= featureLevel;
+    }
+
     public WitnessAgent getWitness() {
         return shard.witness();
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param logIndex the last committed entry at the attach; a later write through another gateway ends the right to write
  * @param recoveryTerm the placement's at the attach; {@code logIndex} is comparable only while it is unchanged
  * @param handoverConnectionId null unless a handover has admitted the connection as its target
+ * @param client null for a reader or a managed server
  */
 public record Attachment(
         @Wire(1) int diskNumber,
@@ -23,7 +24,8 @@ public record Attachment(
         @Wire(5) @Nullable ServerIdentity server,
         @Wire(6) long logIndex,
         @Wire(7) long recoveryTerm,
-        @Wire(8) @Nullable Long handoverConnectionId) {
+        @Wire(8) @Nullable Long handoverConnectionId,
+        @Wire(9) @Nullable ExternalClient client) {
     /** A client keeps a backup from expiry with one empty {@link GroupRequest.ListAllocation} in each such interval. */
     public static final Duration BACKUP_RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
@@ -33,11 +35,32 @@ public record Attachment(
             @Wire(2) @Nullable Long instanceNumber) {}
 
     public Attachment(int diskNumber, long sizeBytes, long activeSinceEpoch, @Nullable String backupId) {
-        this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0, 0, null);
+        this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0, 0, null, null);
     }
 
     public Attachment markHandoverTarget(long connectionId) {
         return new Attachment(
-                diskNumber, sizeBytes, activeSinceEpoch, backupId, server, logIndex, recoveryTerm, connectionId);
+                diskNumber,
+                sizeBytes,
+                activeSinceEpoch,
+                backupId,
+                server,
+                logIndex,
+                recoveryTerm,
+                connectionId,
+                client);
+    }
+
+    public Attachment withClient(@Nullable ExternalClient newClient) {
+        return new Attachment(
+                diskNumber,
+                sizeBytes,
+                activeSinceEpoch,
+                backupId,
+                server,
+                logIndex,
+                recoveryTerm,
+                handoverConnectionId,
+                newClient);
     }
 }

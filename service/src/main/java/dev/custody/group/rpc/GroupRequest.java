@@ -327,8 +327,16 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** An NBD connection to the gateway of {@code nodeName}. */
-    record Connection(@Wire(1) String nodeName, @Wire(2) long connectionId) {}
+    /**
+     * An NBD connection to the gateway of {@code nodeName}.
+     *
+     * @param fencedWriteAgeMillis null unless that gateway has just fenced a write to the disk from the same client identity
+     */
+    record Connection(
+            @Wire(1) String nodeName,
+            @Wire(2) long connectionId,
+            @Wire(3) @Nullable ExternalClient client,
+            @Wire(4) @Nullable Long fencedWriteAgeMillis) {}
 
     @Wire(342)
     record ReadServerLogs(@Wire(1) String serverName) implements GroupRequest<GroupReply.Logs> {}
@@ -341,6 +349,8 @@ public sealed interface GroupRequest<R extends GroupReply> {
      *
      * @param nodeName the target; optional for a restart, and for the end of a handover, whose target it must then be
      * @param readLogIndex the change is refused if another request has declared a handover after this entry
+     * @param instanceNumber that of a declared handover's target, if it is known
+     * @param ifDetached refuses the end of a handover while the side that it would fence is attached
      */
     @Wire(341)
     record ChangeServer(
@@ -349,7 +359,9 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) @Nullable String nodeName,
             @Wire(4) String requestId,
             @Wire(5) long readLogIndex,
-            @Wire(6) boolean dryRun)
+            @Wire(6) boolean dryRun,
+            @Wire(20) @Nullable Long instanceNumber,
+            @Wire(21) boolean ifDetached)
             implements GroupRequest<GroupReply.ServerChanged> {}
 
     /**
@@ -455,7 +467,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Reports that the client of an {@link UnguardedWriter} has closed its connection. */
+    /** Reports that an {@link ExternalClient} has ended its connection with DISC. */
     @Wire(40)
     record DetachWriter(@Wire(1) long connectionId) implements GroupRequest<GroupReply.Acknowledged> {}
 

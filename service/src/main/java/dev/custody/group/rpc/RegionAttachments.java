@@ -15,11 +15,24 @@ public record RegionAttachments(List<Entry> entries, List<String> unreachableNod
                 .thenComparing(entry -> entry.client.diskName())
                 .thenComparing(Entry::node)
                 .thenComparing(entry -> entry.client.address());
+
+        public boolean hasConnectionId(long connectionId) {
+            return client.externalClient() != null && client.externalClient().connectionId() == connectionId;
+        }
+
+        public String describeClient() {
+            return "%s (disk %s, through %s)".formatted(client.address(), client.diskName(), node);
+        }
     }
 
     public RegionAttachments {
         entries = entries.stream().sorted(Entry.ORDER).toList();
         unreachableNodes = unreachableNodes.stream().distinct().sorted().toList();
+    }
+
+    /** Returns whether a gateway has listed that connection of an {@link ExternalClient}. */
+    public boolean containsConnection(long connectionId) {
+        return entries.stream().anyMatch(entry -> entry.hasConnectionId(connectionId));
     }
 
     public RegionAttachments mergeWith(RegionAttachments other) {

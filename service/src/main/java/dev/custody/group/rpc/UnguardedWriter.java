@@ -8,4 +8,9 @@ import dev.custody.model.Wire;
  * @param description names the client for an operator
  */
 public record UnguardedWriter(
-        @Wire(1) long connectionId, @Wire(2) String description) {}
+        @Wire(1) long connectionId, @Wire(2) String description) {
+    /** Returns the end of every description that names {@code diskName}. */
+    public static String formatDiskSuffix(String diskName) {
+        return " (disk %s)".formatted(diskName);
+    }
+}

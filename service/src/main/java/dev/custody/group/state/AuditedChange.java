@@ -108,6 +108,7 @@ public record AuditedChange(
                     GroupCommand.ReplaceWriter _,
                     GroupCommand.AssignDisks _,
                     GroupCommand.ClaimDisk _,
+                    GroupCommand.ExternalClientCommand _,
                     GroupCommand.HandoverCommand _,
                     GroupCommand.RemoveInstances _,
                     GroupCommand.UnguardedWriterCommand _,

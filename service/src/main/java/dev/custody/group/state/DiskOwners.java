@@ -84,6 +84,9 @@ public final class DiskOwners {
     /** An export name without an instance may write only a disk without an owner. */
     public boolean isFenced(Attachment attachment) {
         Attachment.ServerIdentity server = Objects.requireNonNullElse(attachment.server(), NO_INSTANCE);
+        if (FENCED_INSTANCE_ID.equals(server.instanceId())) {
+            return true;
+        }
         Owner owner = findOwner(attachment.diskNumber(), attachment.recoveryTerm());
         if (owner != null) {
             return !owner.instanceId().equals(server.instanceId());
@@ -95,6 +98,12 @@ public final class DiskOwners {
     /** Returns whether the external instance {@code instanceNumber} supersedes the disk's owner, or the disk has none. */
     public boolean canClaimDisk(int diskNumber, long instanceNumber) {
         return !owners.containsKey(diskNumber) && instanceNumber > highestInstanceNumbers.getOrDefault(diskNumber, -1L);
+    }
+
+    /** Returns whether the external instance {@code instanceNumber} owns the disk, or can claim it. */
+    public boolean acceptsInstance(int diskNumber, long instanceNumber) {
+        return canClaimDisk(diskNumber, instanceNumber)
+                || Objects.equals(instanceNumbers.get(diskNumber), instanceNumber);
     }
 
     /** An instance from before a recovery may have cached writes that the disk has lost, so it no longer owns the disk. */
@@ -131,6 +140,11 @@ public final class DiskOwners {
     void claimDisk(GroupCommand.ClaimDisk claim) {
         instanceNumbers.put(claim.diskNumber(), claim.instanceNumber());
         highestInstanceNumbers.put(claim.diskNumber(), claim.instanceNumber());
+    }
+
+    /** No number up to {@code instanceNumber} can claim the disk from now on. Its owner keeps it. */
+    void fenceInstanceNumber(int diskNumber, long instanceNumber) {
+        highestInstanceNumbers.merge(diskNumber, instanceNumber, Math::max);
     }
 
     void removeInstances(long index, GroupCommand.RemoveInstances command) {

@@ -112,6 +112,37 @@ public sealed interface GroupCommand {
             @Stored("recoveryTerm") long recoveryTerm)
             implements UnguardedWriterCommand {}
 
+    /** A change of {@link ExternalClients}, from feature level 2 on. */
+    sealed interface ExternalClientCommand extends GroupCommand {}
+
+    /** An unmanaged client has attached to the disk with {@code @EPOCH}, and can write. */
+    @Stored("RecordEpochClient")
+    record RecordEpochClient(@Stored("diskNumber") int diskNumber) implements ExternalClientCommand {}
+
+    /** Precedes the first write of a connection. {@code identity} is null if the connection has none. */
+    @Stored("RecordDiskWriter")
+    record RecordDiskWriter(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("connectionId") long connectionId,
+            @Stored("identity") @Nullable String identity,
+            @Stored("timeMillis") long timeMillis)
+            implements ExternalClientCommand {}
+
+    /** A second server has the identity of the disk's writer. {@code connectionId} is that of the second one. */
+    @Stored("RecordRivalWriter")
+    record RecordRivalWriter(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("connectionId") long connectionId,
+            @Stored("identity") String identity,
+            @Stored("timeMillis") long timeMillis)
+            implements ExternalClientCommand {}
+
+    @Stored("RemoveDiskWriter")
+    record RemoveDiskWriter(@Stored("connectionId") long connectionId) implements ExternalClientCommand {}
+
+    @Stored("ClearFencedClients")
+    record ClearFencedClients() implements ExternalClientCommand {}
+
     /** Makes an external server's instance the disk's owner, which fences every other writer. */
     @Stored("ClaimDisk")
     record ClaimDisk(
@@ -127,7 +158,8 @@ public sealed interface GroupCommand {
             @Stored("serverName") String serverName,
             @Stored("status") HandoverStatus status,
             @Stored("diskNumbers") List<Integer> diskNumbers,
-            @Stored("instances") Handover.@Nullable Instances instances)
+            @Stored("instances") Handover.@Nullable Instances instances,
+            @Stored("guard") Handover.@Nullable TargetGuard guard)
             implements HandoverCommand {}
 
     @Stored("AdmitHandoverTarget")
@@ -136,6 +168,14 @@ public sealed interface GroupCommand {
             @Stored("connectionId") long connectionId,
             @Stored("instanceNumber") @Nullable Long instanceNumber)
             implements HandoverCommand {}
+
+    /** The admitted connection has closed. From feature level 2 on. */
+    @Stored("RemoveHandoverTarget")
+    record RemoveHandoverTarget(@Stored("diskNumber") int diskNumber) implements HandoverCommand {}
+
+    /** Precedes that read. From feature level 2 on. */
+    @Stored("RecordTargetRead")
+    record RecordTargetRead(@Stored("read") Handover.TargetRead read) implements HandoverCommand {}
 
     /** Fences every connection to the server's disks except the admitted ones. */
     @Stored("CompleteHandover")

@@ -8,6 +8,7 @@ import dev.custody.custody.PeerRecord;
 import dev.custody.custody.RegionCustody;
 import dev.custody.custody.WitnessTerms;
 import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.ExternalClient;
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
@@ -137,6 +138,10 @@ public final class GroupState {
 
     @Stored("unguardedWriters")
     private final UnguardedWriters unguardedWriters = new UnguardedWriters();
+
+    /** Null before the first command that changes it. */
+    @Stored("externalClients")
+    private @Nullable ExternalClients externalClients;
 
     @Stored("backups")
     private final BackupTable backups = new BackupTable();
@@ -326,14 +331,32 @@ public final class GroupState {
         return unguardedWriters;
     }
 
+    public ExternalClients getExternalClients() {
+        return externalClients == null ? new ExternalClients() : externalClients;
+    }
+
+    /** Returns whether the client of {@code attachment} may have cached other content than the disk holds. */
+    public boolean refusesWrites(Attachment attachment) {
+        ExternalClient client = attachment.client();
+        if (unguardedWriters.refusesWrites(attachment) || (client != null && client.isStale())) {
+            return true;
+        }
+        return client != null
+                && externalClients != null
+                && attachment.handoverConnectionId() == null
+                && externalClients.isFenced(attachment.diskNumber(), client);
+    }
+
     /** Names the clients that could reconnect in this region. {@code recoveryTerm} is the placement's. */
     public ClientEntries describeClientEntries(long recoveryTerm) {
         List<String> stale = unguardedWriters.listStaleWriters(recoveryTerm);
         List<String> current = unguardedWriters.listCurrentWriters(writers.keySet(), chain.getLayout());
+        List<String> fenced =
+                retainsServedContent() ? getExternalClients().listFencedClients(chain.getLayout()) : List.of();
         return mayHaveCurrentWriters()
-                ? ClientEntries.abbreviateLists(stale, current)
+                ? ClientEntries.abbreviateLists(stale, current, fenced)
                 : ClientEntries.abbreviateLists(
-                        Stream.concat(stale.stream(), current.stream()).toList(), List.of());
+                        Stream.concat(stale.stream(), current.stream()).toList(), List.of(), fenced);
     }
 
     /** Lists the connections to {@code GROUP/DISK} that have attached to the disks' present content. */
@@ -525,6 +548,7 @@ public final class GroupState {
         Layout previousLayout = chain.getLayout();
         if (isContentReplacedBy(command)) {
             removedDisks.forgetRemovals();
+            getExternalClients().forgetDisks();
         }
         applyCommand(index, command, editor);
         if (!Objects.equals(previousLayout, chain.getLayout())
@@ -542,7 +566,7 @@ public final class GroupState {
             owners.removeOwners();
             handovers.removeHandovers(index);
         } else if (command instanceof GroupCommand.ChangeSpec) {
-            handovers.recordSpecChange(index, previousLayout, chain.getLayout());
+            handovers.recordSpecChange(index, previousLayout, chain.getLayout(), owners);
         }
         if (command instanceof GroupCommand.ChangeSpec
                 || command instanceof GroupCommand.ConfirmSpec
@@ -588,14 +612,18 @@ public final class GroupState {
                     owners.recordRecovery(index);
                 }
             }
+            case GroupCommand.ExternalClientCommand clientCommand -> {
+                externalClients = getExternalClients();
+                externalClients.apply(clientCommand, custody.current().epoch());
+            }
             case GroupCommand.HandoverCommand handoverCommand -> handovers.apply(index, handoverCommand, this);
             case GroupCommand.ClaimDisk claim -> {
                 owners.claimDisk(claim);
-                handovers.recordNewOwner(index, List.of(claim.diskNumber()));
+                handovers.recordNewOwner(index, List.of(claim.diskNumber()), owners);
             }
             case GroupCommand.AssignDisks assignment -> {
                 assignDisks(assignment);
-                handovers.recordNewOwner(index, assignment.diskNumbers());
+                handovers.recordNewOwner(index, assignment.diskNumbers(), owners);
             }
             case GroupCommand.StopInstances stop -> {
                 owners.recordKills(stop.listKills());
@@ -744,7 +772,11 @@ public final class GroupState {
         Layout layout = requireNonNull(chain.getLayout(), "a group is created before its spec changes");
         List<Integer> diskNumbers = layout.listDiskNumbersMissingIn(change.spec());
         for (int diskNumber : diskNumbers) {
-            removedDisks.recordRemoval(logIndex, diskNumber, layout.isManagedDisk(diskNumber));
+            removedDisks.recordRemoval(
+                    logIndex,
+                    diskNumber,
+                    layout.isManagedDisk(diskNumber) && !getExternalClients().hasEpochClient(diskNumber));
+            getExternalClients().forgetDisk(diskNumber);
             owners.removeOwner(logIndex, diskNumber);
             fenceWriter(diskNumber);
         }

@@ -1,11 +1,14 @@
 package dev.custody.group.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.Stored;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logIndex that of the declaration
  * @param targets the admitted connections, by disk number
+ * @param guard that of a pending external handover; null if it was declared below feature level 2
  */
 public record Handover(
         @Stored("logIndex") long logIndex,
@@ -20,7 +24,8 @@ public record Handover(
         @Stored("status") HandoverStatus status,
         @Stored("diskNumbers") List<Integer> diskNumbers,
         @Stored("instances") @Nullable Instances instances,
-        @Stored("targets") Map<Integer, Target> targets) {
+        @Stored("targets") Map<Integer, Target> targets,
+        @Stored("guard") @Nullable TargetGuard guard) {
     /**
      * The two instances of a managed server's live migration, and the recovery term in which the source owns its disks. A restart
      * names the running instance twice, because that may still have to resume from the previous migration.
@@ -36,6 +41,37 @@ public record Handover(
             @Stored("instanceNumber") @Nullable Long instanceNumber,
             @Stored("logIndex") long logIndex) {}
 
+    /**
+     * Keeps a target with a higher instance number from writing on outdated content.
+     *
+     * @param instanceNumber the declared one, or else the highest that has been admitted. A cancellation fences it
+     * @param reads those of an undeclared instance. It may be a cold start, which caches what it reads
+     */
+    public record TargetGuard(
+            @Stored("instanceNumber") @Nullable Long instanceNumber,
+            @Stored("isDeclared") boolean isDeclared,
+            @Stored("reads") List<TargetRead> reads) {
+        public static TargetGuard create(@Nullable Long declaredNumber) {
+            return new TargetGuard(declaredNumber, declaredNumber != null, List.of());
+        }
+
+        private TargetGuard addInstance(@Nullable Long number) {
+            return number == null || (instanceNumber != null && instanceNumber >= number)
+                    ? this
+                    : new TargetGuard(number, isDeclared, reads);
+        }
+    }
+
+    /** A range of bytes. */
+    public record TargetRead(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("offset") long offset,
+            @Stored("length") long length) {
+        public boolean overlapsRange(int otherDiskNumber, long otherOffset, long otherLength) {
+            return diskNumber == otherDiskNumber && offset < otherOffset + otherLength && otherOffset < offset + length;
+        }
+    }
+
     public boolean hasPhase(Phase phase) {
         return status.phase() == phase;
     }
@@ -48,10 +84,32 @@ public record Handover(
     Handover addTarget(int diskNumber, Target target) {
         Map<Integer, Target> newTargets = new TreeMap<>(targets);
         newTargets.put(diskNumber, target);
-        return new Handover(logIndex, serverName, status, diskNumbers, instances, newTargets);
+        return new Handover(
+                logIndex,
+                serverName,
+                status,
+                diskNumbers,
+                instances,
+                newTargets,
+                guard == null ? null : guard.addInstance(target.instanceNumber()));
+    }
+
+    Handover removeTarget(int diskNumber) {
+        Map<Integer, Target> newTargets = new TreeMap<>(targets);
+        newTargets.remove(diskNumber);
+        return new Handover(logIndex, serverName, status, diskNumbers, instances, newTargets, guard);
+    }
+
+    Handover addRead(TargetRead read) {
+        TargetGuard oldGuard = requireNonNull(guard);
+        List<TargetRead> reads =
+                Stream.concat(oldGuard.reads().stream(), Stream.of(read)).toList();
+        var newGuard = new TargetGuard(oldGuard.instanceNumber(), oldGuard.isDeclared(), reads);
+        return new Handover(logIndex, serverName, status, diskNumbers, instances, targets, newGuard);
     }
 
     Handover endWithPhase(Phase phase, String reason) {
-        return new Handover(logIndex, serverName, status.withPhase(phase, reason), List.of(), instances, Map.of());
+        return new Handover(
+                logIndex, serverName, status.withPhase(phase, reason), List.of(), instances, Map.of(), null);
     }
 }

@@ -83,8 +83,14 @@ public final class Handovers {
     void apply(long index, GroupCommand.HandoverCommand command, GroupState state) {
         logIndex = index;
         switch (command) {
-            case GroupCommand.DeclareHandover(var serverName, var status, var diskNumbers, var instances) -> {
-                var handover = new Handover(index, serverName, status, diskNumbers, instances, Map.of());
+            case GroupCommand.DeclareHandover(
+                    var serverName,
+                    var status,
+                    var diskNumbers,
+                    var instances,
+                    var guard) -> {
+                cancelIfPending(index, handovers.get(serverName), "another one was declared", state.getOwners());
+                var handover = new Handover(index, serverName, status, diskNumbers, instances, Map.of(), guard);
                 handovers.put(serverName, handover);
                 if (status.kind() == HandoverStatus.Kind.RESTART) {
                     completeHandover(handover, state);
@@ -96,19 +102,27 @@ public final class Handovers {
                         handover.serverName(),
                         handover.addTarget(diskNumber, new Handover.Target(connectionId, instanceNumber, index)));
             }
+            case GroupCommand.RemoveHandoverTarget(int diskNumber) -> {
+                Handover handover = requireNonNull(findPendingHandover(diskNumber));
+                handovers.put(handover.serverName(), handover.removeTarget(diskNumber));
+            }
+            case GroupCommand.RecordTargetRead(Handover.TargetRead read) -> {
+                Handover handover = requireNonNull(findPendingHandover(read.diskNumber()));
+                handovers.put(handover.serverName(), handover.addRead(read));
+            }
             case GroupCommand.CompleteHandover(String serverName) ->
                 completeHandover(requireNonNull(handovers.get(serverName)), state);
             case GroupCommand.CancelHandover(String serverName, String reason) ->
-                cancelIfPending(index, handovers.get(serverName), reason);
+                cancelIfPending(index, handovers.get(serverName), reason, state.getOwners());
         }
     }
 
-    void recordNewOwner(long index, List<Integer> diskNumbers) {
-        diskNumbers.forEach(diskNumber ->
-                cancelIfPending(index, findPendingHandover(diskNumber), "another instance has taken one of the disks"));
+    void recordNewOwner(long index, List<Integer> diskNumbers, DiskOwners owners) {
+        diskNumbers.forEach(diskNumber -> cancelIfPending(
+                index, findPendingHandover(diskNumber), "another instance has taken one of the disks", owners));
     }
 
-    void recordSpecChange(long index, @Nullable Layout previousLayout, @Nullable Layout layout) {
+    void recordSpecChange(long index, @Nullable Layout previousLayout, @Nullable Layout layout, DiskOwners owners) {
         for (Handover handover : listHandovers()) {
             String name = handover.serverName();
             ServerSpec previous =
@@ -118,7 +132,7 @@ public final class Handovers {
                 continue;
             }
             logIndex = index;
-            cancelIfPending(index, handover, "the server's definition has changed");
+            cancelIfPending(index, handover, "the server's definition has changed", owners);
             if (previous == null
                     || server == null
                     || server.driver() == null
@@ -162,8 +176,13 @@ public final class Handovers {
         handovers.put(handover.serverName(), handover.endWithPhase(Phase.COMPLETED, ""));
     }
 
-    private void cancelIfPending(long index, @Nullable Handover handover, String reason) {
+    private void cancelIfPending(long index, @Nullable Handover handover, String reason, DiskOwners owners) {
         if (handover != null && handover.hasPhase(Phase.PENDING)) {
+            Long targetNumber =
+                    handover.guard() == null ? null : handover.guard().instanceNumber();
+            if (targetNumber != null) {
+                handover.diskNumbers().forEach(diskNumber -> owners.fenceInstanceNumber(diskNumber, targetNumber));
+            }
             logIndex = index;
             handovers.put(handover.serverName(), handover.endWithPhase(Phase.CANCELLED, reason));
         }

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 
 /** The disks that were removed from the content that this region serves. It fences their connections. */
 public final class RemovedDisks {
+    /** {@code wasManaged} is false if an unmanaged client with {@code @EPOCH} had attached to the disk. */
     private record Removal(
             @Stored("logIndex") long logIndex,
             @Stored("wasManaged") boolean wasManaged) {}

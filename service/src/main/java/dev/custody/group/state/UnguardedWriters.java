@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.rpc.Attachment;
+import dev.custody.group.rpc.UnguardedWriter;
 import dev.custody.mirror.Layout;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
@@ -80,6 +81,16 @@ public final class UnguardedWriters {
         return descriptions.containsKey(connectionId);
     }
 
+    public boolean isWriterStale(long connectionId) {
+        return staleConnectionIds.contains(connectionId);
+    }
+
+    /** Returns whether a client of {@code diskName} may still have an entry. */
+    public boolean hasWriterOf(String diskName) {
+        String suffix = UnguardedWriter.formatDiskSuffix(diskName);
+        return isIncomplete || descriptions.values().stream().anyMatch(description -> description.endsWith(suffix));
+    }
+
     /** Returns whether a client that has cached other content could use the export name of {@code attachment}. */
     public boolean refusesWrites(Attachment attachment) {
         Attachment.ServerIdentity server = attachment.server();
@@ -92,7 +103,7 @@ public final class UnguardedWriters {
     }
 
     /** A recovery that loses entries keeps the epoch, and may lose the entries of clients too. */
-    private boolean isRecoveryUncleared(long recoveryTerm) {
+    public boolean isRecoveryUncleared(long recoveryTerm) {
         return recoveryTerm > clearedRecoveryTerm;
     }
 

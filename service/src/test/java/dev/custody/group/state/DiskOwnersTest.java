@@ -25,7 +25,7 @@ final class DiskOwnersTest {
     }
 
     private boolean isFenced(Long instanceNumber) {
-        return owners.isFenced(
-                new Attachment(0, 4096, 1, null, new Attachment.ServerIdentity(null, instanceNumber), 2, 0, null));
+        return owners.isFenced(new Attachment(
+                0, 4096, 1, null, new Attachment.ServerIdentity(null, instanceNumber), 2, 0, null, null));
     }
 }

@@ -1,0 +1,127 @@
+package dev.custody.group.state;
+
+import dev.custody.group.rpc.ExternalClient;
+import dev.custody.mirror.Layout;
+import dev.custody.model.Stored;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unmanaged clients of the disks' present content, and those among them that are fenced. A writer is fenced from a disk
+ * once a client with another identity has written to it, because the cache of the first is then outdated.
+ */
+public final class ExternalClients {
+    private static final int MAX_REPLACED_WRITER_COUNT = 1024;
+
+    /** {@code epoch} is the region's when the entry was logged. A client with a higher one has started since. */
+    public record Writer(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("connectionId") long connectionId,
+            @Stored("identity") String identity,
+            @Stored("epoch") long epoch,
+            @Stored("timeMillis") long timeMillis) {}
+
+    @Stored("epochClientDiskNumbers")
+    private final Set<Integer> epochClientDiskNumbers = new TreeSet<>();
+
+    /** By disk number, the last connection that has written, until its client sends DISC. */
+    @Stored("writers")
+    private final Map<Integer, Writer> writers = new TreeMap<>();
+
+    /** Oldest first. */
+    @Stored("replacedWriters")
+    private final List<Writer> replacedWriters = new ArrayList<>();
+
+    /** Returns whether an unmanaged client has attached to the disk with {@code @EPOCH}. */
+    public boolean hasEpochClient(int diskNumber) {
+        return epochClientDiskNumbers.contains(diskNumber);
+    }
+
+    public @Nullable Writer findWriter(int diskNumber) {
+        return writers.get(diskNumber);
+    }
+
+    public boolean containsConnection(long connectionId) {
+        return writers.values().stream().anyMatch(writer -> writer.connectionId() == connectionId)
+                || replacedWriters.stream().anyMatch(writer -> writer.connectionId() == connectionId);
+    }
+
+    public boolean isWriter(int diskNumber, long connectionId) {
+        Writer writer = writers.get(diskNumber);
+        return writer != null && writer.connectionId() == connectionId;
+    }
+
+    /** Returns whether {@code client} may be a writer that another one has replaced. */
+    public boolean isFenced(int diskNumber, ExternalClient client) {
+        return !replacedWriters.isEmpty()
+                && !isWriter(diskNumber, client.connectionId())
+                && replacedWriters.stream()
+                        .anyMatch(replaced -> replaced.diskNumber() == diskNumber
+                                && replaced.identity().equals(client.identity())
+                                && client.mayHaveAttachedAt(replaced.epoch()));
+    }
+
+    List<String> listFencedClients(@Nullable Layout layout) {
+        return layout == null
+                ? List.of()
+                : replacedWriters.stream()
+                        .map(writer -> "%s (disk %s, which another client has written since)"
+                                .formatted(writer.identity(), layout.diskNames().get(writer.diskNumber())))
+                        .toList();
+    }
+
+    void apply(GroupCommand.ExternalClientCommand command, long epoch) {
+        switch (command) {
+            case GroupCommand.RecordEpochClient(int diskNumber) -> epochClientDiskNumbers.add(diskNumber);
+            case GroupCommand.RecordDiskWriter(int diskNumber, long connectionId, String identity, long timeMillis) -> {
+                Writer previous = writers.remove(diskNumber);
+                if (previous != null) {
+                    addReplacedWriter(previous);
+                }
+                if (identity != null) {
+                    removeReplacedWriter(diskNumber, identity);
+                    writers.put(diskNumber, new Writer(diskNumber, connectionId, identity, epoch, timeMillis));
+                }
+            }
+            case GroupCommand.RecordRivalWriter(int diskNumber, long connectionId, String identity, long timeMillis) ->
+                addReplacedWriter(new Writer(diskNumber, connectionId, identity, epoch, timeMillis));
+            case GroupCommand.RemoveDiskWriter(long connectionId) -> {
+                writers.values().removeIf(writer -> writer.connectionId() == connectionId);
+                replacedWriters.removeIf(writer -> writer.connectionId() == connectionId);
+            }
+            case GroupCommand.ClearFencedClients _ -> replacedWriters.clear();
+        }
+    }
+
+    /** {@link RemovedDisks} guards a later disk of the same name. */
+    void forgetDisk(int diskNumber) {
+        epochClientDiskNumbers.remove(diskNumber);
+        writers.remove(diskNumber);
+        replacedWriters.removeIf(writer -> writer.diskNumber() == diskNumber);
+    }
+
+    /** New content comes with a new epoch, and makes the clients without one stale. */
+    void forgetDisks() {
+        epochClientDiskNumbers.clear();
+        writers.clear();
+        replacedWriters.clear();
+    }
+
+    private void addReplacedWriter(Writer writer) {
+        removeReplacedWriter(writer.diskNumber(), writer.identity());
+        replacedWriters.add(writer);
+        if (replacedWriters.size() > MAX_REPLACED_WRITER_COUNT) {
+            replacedWriters.removeFirst();
+        }
+    }
+
+    private void removeReplacedWriter(int diskNumber, String identity) {
+        replacedWriters.removeIf(
+                writer -> writer.diskNumber() == diskNumber && writer.identity().equals(identity));
+    }
+}

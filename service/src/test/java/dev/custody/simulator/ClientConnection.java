@@ -1,0 +1,67 @@
+package dev.custody.simulator;
+
+import dev.custody.gateway.AttachResult;
+import dev.custody.gateway.DiskHandle;
+import dev.custody.gateway.ExportName;
+import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupReply;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One connection from an IP address to the disk {@code data} of {@link PairFixture#GROUP_NAME}. */
+final class ClientConnection {
+    private final Site site;
+    private final SimulatedNode.NodeProcess process;
+    private final AttachResult result;
+
+    /** {@code suffix} follows the disk's name in the export name. */
+    ClientConnection(Site site, int nodeIndex, String host, String suffix) {
+        this(site, nodeIndex, host, null, suffix);
+    }
+
+    ClientConnection(Site site, int nodeIndex, String host, String certificateSubject, String suffix) {
+        this.site = site;
+        process = site.region().listNodes().get(nodeIndex).getProcess();
+        ExportName export = ExportName.parseName(PairFixture.GROUP_NAME + "/data" + suffix);
+        result = awaitCallback(
+                callback -> process.gateway().attachDisk(export, host + ":4711", certificateSubject, callback));
+    }
+
+    boolean isAttached() {
+        return result instanceof AttachResult.Attached;
+    }
+
+    /** Returns the error, or null. */
+    DiskError writeByte(long offset) {
+        return awaitCallback(callback -> getHandle().writeData(offset, new byte[] {1}, callback));
+    }
+
+    void readByte(long offset) {
+        this.<GroupReply.Data>awaitCallback(callback -> getHandle().readData(offset, 1, callback));
+    }
+
+    void sendDisconnect() {
+        endConnection(getHandle()::closeHandle);
+    }
+
+    void closeSocket() {
+        endConnection(getHandle()::abortHandle);
+    }
+
+    private void endConnection(Runnable end) {
+        process.loop().execute(end);
+        site.scheduler().runFor(Duration.ofMillis(200));
+    }
+
+    private DiskHandle getHandle() {
+        return ((AttachResult.Attached) result).handle();
+    }
+
+    private <T> T awaitCallback(Consumer<Consumer<T>> operation) {
+        var future = new CompletableFuture<T>();
+        process.loop().execute(() -> operation.accept(future::complete));
+        site.scheduler().runUntil("the gateway answers", future::isDone, Site.RECOVERY_TIMEOUT);
+        return future.join();
+    }
+}

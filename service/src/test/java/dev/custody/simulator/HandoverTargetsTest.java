@@ -1,0 +1,142 @@
+package dev.custody.simulator;
+
+import static dev.custody.model.ServerAction.CANCEL_HANDOVER;
+import static dev.custody.model.ServerAction.COMPLETE_HANDOVER;
+import static dev.custody.model.ServerAction.DECLARE_HANDOVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.model.HandoverStatus.Phase;
+import dev.custody.model.ServerAction;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only the real target of an external handover takes the disks, and only while that handover lasts. */
+final class HandoverTargetsTest {
+    private final PairFixture pair = new PairFixture();
+    private final Site north = pair.north;
+    private final MigrationFixture migrations = new MigrationFixture(north);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancellationFencesTheTargetsInstanceNumberOnAllDisks(boolean isDeclared) {
+        GuestConnections source = connectGuest(0, "@1/7");
+        declareHandover(1, isDeclared ? 8L : null);
+        connectDisk(1, "@1/8").readByte(0);
+        assertThat(connectDisk(2, "@1/8").isAttached()).isFalse();
+
+        assertThat(migrations.changeServer(CANCEL_HANDOVER, null)).isNull();
+
+        assertThat(connectDisk(1, "@1/8").isAttached()).isFalse();
+        assertThat(connectGuest(1, "@1/8").isConnected()).isFalse();
+        assertThat(source.countWritableDisks()).isEqualTo(2);
+        assertThat(declareHandover(1, 8L)).contains("give the target a higher one");
+        assertThat(connectGuest(0, "@1/7").countWritableDisks()).isEqualTo(2);
+    }
+
+    @Test
+    void cancellationSparesAnInstanceNumberThatTheSourceShares() {
+        connectGuest(0, "@1/7");
+        declareHandover(1, 7L);
+        connectGuest(1, "@1/7");
+        migrations.changeServer(CANCEL_HANDOVER, null);
+
+        assertThat(connectGuest(0, "@1/7").countWritableDisks()).isEqualTo(2);
+        assertThat(declareHandover(1, 7L)).isNull();
+    }
+
+    @Test
+    void undeclaredInstanceFencesTheSourceBeforeThatChangesWhatItHasRead() {
+        ClientConnection source = connectDisk(0, "@1/7");
+        declareHandover(1, null);
+        ClientConnection coldStart = connectDisk(1, "@1/8");
+        coldStart.readByte(0);
+        assertThat(source.writeByte(4096)).isNull();
+
+        assertThat(source.writeByte(0)).isNotNull();
+
+        assertThat(coldStart.writeByte(0)).isNull();
+    }
+
+    @Test
+    void declaredTargetReadsWithoutFencingTheSource() {
+        ClientConnection source = connectDisk(0, "@1/7");
+        declareHandover(1, 8L);
+        connectDisk(1, "@1/8").readByte(0);
+
+        assertThat(source.writeByte(0)).isNull();
+    }
+
+    @Test
+    void otherInstanceThanTheDeclaredOneFencesTheSourceAtItsAttach() {
+        ClientConnection source = connectDisk(0, "@1/7");
+        declareHandover(1, 8L);
+
+        connectDisk(1, "@1/9");
+
+        assertThat(source.writeByte(0)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void handoverExpiresOnlyWithoutAnAttachedTarget(boolean isAttached) {
+        declareHandover(1, null);
+        ClientConnection target = connectDisk(1, "@1");
+        if (!isAttached) {
+            target.closeSocket();
+        }
+
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        assertThat(migrations.readServer().handover().phase()).isEqualTo(isAttached ? Phase.PENDING : Phase.CANCELLED);
+    }
+
+    @Test
+    void admissionEndsWithItsConnection() {
+        GuestConnections source = connectGuest(0, "@1");
+        declareHandover(1, null);
+        connectDisk(1, "@1").sendDisconnect();
+        GuestConnections target = connectGuest(1, "@1");
+        assertThat(source.countWritableDisks()).isEqualTo(2);
+
+        assertThat(migrations.changeServer(COMPLETE_HANDOVER, null)).isNull();
+
+        assertThat(target.countWritableDisks()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void openConnectionsDecideIfDetachedOnASharedNode(boolean hasTargetStopped) {
+        GuestConnections source = connectGuest(0, "@1/7");
+        declareHandover(0, 8L);
+        GuestConnections target = connectGuest(0, "@1/8");
+        assertThat(endIfDetached(CANCEL_HANDOVER)).contains("target may still be attached");
+        assertThat(endIfDetached(COMPLETE_HANDOVER)).contains("source may still be attached");
+
+        (hasTargetStopped ? target : source).closeConnections();
+
+        assertThat(endIfDetached(hasTargetStopped ? COMPLETE_HANDOVER : CANCEL_HANDOVER))
+                .isNotNull();
+        assertThat(endIfDetached(hasTargetStopped ? CANCEL_HANDOVER : COMPLETE_HANDOVER))
+                .isNull();
+        assertThat((hasTargetStopped ? source : target).countWritableDisks()).isEqualTo(2);
+    }
+
+    private String declareHandover(int nodeIndex, Long instanceNumber) {
+        String nodeName = north.region().listNodes().get(nodeIndex).getName();
+        return migrations.sendRequest(migrations.createRequest(DECLARE_HANDOVER, nodeName, instanceNumber, false));
+    }
+
+    private String endIfDetached(ServerAction action) {
+        return migrations.sendRequest(migrations.createRequest(action, null, null, true));
+    }
+
+    private ClientConnection connectDisk(int nodeIndex, String suffix) {
+        return new ClientConnection(north, nodeIndex, "192.0.2.1", suffix);
+    }
+
+    private GuestConnections connectGuest(int nodeIndex, String suffix) {
+        return new GuestConnections(north, north.region().listNodes().get(nodeIndex), suffix);
+    }
+}
