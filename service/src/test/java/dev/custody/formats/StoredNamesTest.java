@@ -36,8 +36,14 @@ final class StoredNamesTest {
             Map.entry("placement", "model.Placement"),
             Map.entry("process_record", "servers.process.ProcessRecord"),
             Map.entry("region_state", "control.Znodes$RegionState"),
+            Map.entry("region_witness", "witness.RegionWitness"),
             Map.entry("replica_state", "replication.LocalCopy$DurableState"),
-            Map.entry("storage_report", "control.StorageReport"));
+            Map.entry("staged_copy", "storage.engine.StagedCopy"),
+            Map.entry("storage_report", "control.StorageReport"),
+            Map.entry("usage_history", "control.UsageHistory"),
+            Map.entry("witness_record", "witness.WitnessRecord"),
+            Map.entry("witness_reply", "witness.WitnessReply"),
+            Map.entry("witness_request", "witness.WitnessRequest"));
 
     static List<Path> listGoldenFiles() throws IOException {
         return GoldenFiles.listFiles("stored-names.txt", StoredNamesTest::listStoredPaths);
