@@ -58,6 +58,14 @@ public record ChangeSize(long changedBytes, long dataBytes) {
         return new ChangeSize(Math.min(changedBytes, maxBytes), Math.min(dataBytes, maxBytes));
     }
 
+    /** Adds the disks that {@link Layout#isRenumbered}. The result is an upper bound if there are any. */
+    public ChangeSize addRenumberedDisks(Layout layout, @Nullable List<String> baseDiskNames) {
+        long renumberedBytes = layout.countRenumberedBytes(baseDiskNames);
+        return renumberedBytes == 0
+                ? this
+                : new ChangeSize(changedBytes + renumberedBytes, dataBytes).limitToDisks(layout);
+    }
+
     /** Counts a zero extent only within the disks of {@code layout}. */
     public ChangeSize addExtents(List<Extent> extents, @Nullable Layout layout) {
         long[] endAddresses = layout == null ? new long[0] : layout.listEndAddresses();

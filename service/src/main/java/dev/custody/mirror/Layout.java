@@ -98,6 +98,27 @@ public record Layout(
         return diskNames.subList(0, count).equals(other.diskNames.subList(0, count));
     }
 
+    /**
+     * Returns whether {@code otherNames} give the disk another number. The changes between two such layers, which are listed by
+     * address, say nothing of that disk, so all of it counts as changed. Null stands for this layout's names.
+     */
+    public boolean isRenumbered(int diskNumber, @Nullable List<String> otherNames) {
+        int otherNumber = otherNames == null ? -1 : otherNames.indexOf(diskNames.get(diskNumber));
+        return otherNumber >= 0 && otherNumber != diskNumber;
+    }
+
+    /** Returns the size of the disks that {@link #isRenumbered}, each rounded up to whole blocks. */
+    public long countRenumberedBytes(@Nullable List<String> otherNames) {
+        if (otherNames == null || otherNames.equals(diskNames)) {
+            return 0;
+        }
+        return IntStream.range(0, diskNames.size())
+                        .filter(number -> isRenumbered(number, otherNames))
+                        .mapToLong(number -> Math.ceilDiv(getDiskBytes(number), Blocks.BLOCK_BYTES))
+                        .sum()
+                * Blocks.BLOCK_BYTES;
+    }
+
     /** Returns whether the disk's server has a driver. */
     public boolean isManagedDisk(int diskNumber) {
         return diskNumber < diskNames.size()

@@ -55,14 +55,15 @@ public final class Divergence {
 
     public ChangeSize countDivergence() {
         LayerPair layers = getDivergedLayers();
-        return countChanges(layers.forkLayerId(), layers.headLayerId(), findLayout());
+        return addRenumberedDisks(countChanges(layers.forkLayerId(), layers.headLayerId(), findLayout()));
     }
 
     /** Like {@link #countDivergence}, but scans any number of ranges if a plan may need them and some may be trimmed. */
     public void countDivergenceForPlan(Consumer<Supplier<ChangeSize>> callback) {
         if (needsScan()) {
             counter.countChanges(
-                    COUNT_TIMEOUT, size -> callback.accept(size == null ? this::countDivergence : () -> size));
+                    COUNT_TIMEOUT,
+                    size -> callback.accept(size == null ? this::countDivergence : () -> addRenumberedDisks(size)));
         } else {
             callback.accept(this::countDivergence);
         }
@@ -83,8 +84,17 @@ public final class Divergence {
     /** Returns upper bounds, in time independent of the divergence. */
     public ChangeSize estimateDivergence() {
         LayerPair layers = getDivergedLayers();
-        return ChangeSize.estimateChanges(context.getLayers(), layers.forkLayerId(), layers.headLayerId())
-                .limitToDisks(findLayout());
+        return addRenumberedDisks(
+                ChangeSize.estimateChanges(context.getLayers(), layers.forkLayerId(), layers.headLayerId())
+                        .limitToDisks(findLayout()));
+    }
+
+    private ChangeSize addRenumberedDisks(ChangeSize size) {
+        SnapshotChain.Retained fork = context.getCommitted().findLikelyFork();
+        Layout layout = findLayout();
+        return fork == null || layout == null
+                ? size
+                : size.addRenumberedDisks(layout, fork.snapshot().findOtherDiskOrder(layout));
     }
 
     public Backup describeBackup(StoredBackup storedBackup) {
@@ -97,6 +107,7 @@ public final class Divergence {
         long divergedBytes = differingBytes != null
                 ? Math.min(backup.label().divergedBytes(), backup.layout().countBlockBytes())
                 : countChanges(backup.forkLayerId(), backup.layerId(), backup.layout())
+                        .addRenumberedDisks(backup.layout(), backup.findForkDiskNames())
                         .changedBytes();
         return backup.withSizes(divergedBytes, differingBytes).label();
     }
@@ -118,7 +129,7 @@ public final class Divergence {
                 context.getLog().runAfterCommit(() -> isComparingBackup = false);
                 return;
             }
-            if (backup.label().awaitsComparison()) {
+            if (backup.withValidComparison().label().awaitsComparison()) {
                 if (comparisonStartMillis == NOT_SCHEDULED) {
                     comparisonStartMillis = nowMillis + COMPARISON_DELAY_MILLIS;
                 } else if (nowMillis >= comparisonStartMillis) {
@@ -180,7 +191,7 @@ public final class Divergence {
     private void compareBackup(StoredBackup backup) {
         isComparingBackup = true;
         LayerComparison comparison = new LayerComparison(
-                context.getLayersWithLostBlocks(), backup.layout(), backup.forkLayerId(), backup.forkDiskNames());
+                context.getLayersWithLostBlocks(), backup.layout(), backup.forkLayerId(), backup.findForkDiskNames());
         Runnable logResult = () -> {
             List<GroupReply.DiskDiff> disks = comparison.listResults();
             context.propose(new GroupCommand.RecordComparison(

@@ -32,6 +32,7 @@ final class LayerComparison {
             ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
 
     private final Layers layers;
+    private final Layout layout;
     private final List<String> diskNames;
     private final List<String> forkDiskNames;
     private final long[] diskEndAddresses;
@@ -45,10 +46,11 @@ final class LayerComparison {
     private long divergedBlockCount;
     private long differingBlockCount;
 
-    /** {@code forkDiskNames} is null unless the group was created again with other disk numbers, which changed every block. */
+    /** {@code forkDiskNames} is null if the fork has the disk numbers of {@code layout}. */
     LayerComparison(Layers layers, Layout layout, long forkLayerId, @Nullable List<String> forkDiskNames) {
         this.forkDiskNames = Objects.requireNonNullElse(forkDiskNames, layout.diskNames());
         this.layers = layers;
+        this.layout = layout;
         this.diskNames = layout.diskNames();
         this.diskEndAddresses = layout.listEndAddresses();
         this.forkLayerId = forkLayerId;
@@ -80,7 +82,9 @@ final class LayerComparison {
 
     /** The counts cover the blocks below {@link #address} at each query, so it can continue after one has thrown. */
     private void compareRanges(BlockingQueries queries, long layerId, long diskEndAddress) {
-        ExtentSlice changes = queries.listChanges(forkLayerId, layerId, address, diskEndAddress, STEP_EXTENT_COUNT);
+        ExtentSlice changes = address < diskEndAddress && layout.isRenumbered(results.size(), forkDiskNames)
+                ? new ExtentSlice(List.of(new Extent(address, diskEndAddress, false)), diskEndAddress)
+                : queries.listChanges(forkLayerId, layerId, address, diskEndAddress, STEP_EXTENT_COUNT);
         boolean isNewDisk = forkLayerId == Layers.EMPTY || !forkDiskNames.contains(diskNames.get(results.size()));
         int readCount = 0;
         long readBlockCount = 0;

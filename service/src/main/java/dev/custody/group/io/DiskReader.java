@@ -150,6 +150,13 @@ public final class DiskReader {
                 attachment.backupId() == null ? null : context.getCommitted().findBackupOrFork(attachment.backupId());
         if (backup == null) {
             respond.accept(new Allocation(DiskError.UNKNOWN_BACKUP, List.of(), 0));
+        } else if (request.offset() < attachment.sizeBytes()
+                && backup.layout()
+                        .isRenumbered(
+                                attachment.diskNumber(),
+                                backup.withValidComparison().findForkDiskNames())) {
+            var remainder = new ByteRange(request.offset(), attachment.sizeBytes() - request.offset());
+            respond.accept(new Allocation(null, List.of(remainder), attachment.sizeBytes()));
         } else {
             listRanges(
                     backup.withValidComparison().forkLayerId(),

@@ -230,7 +230,19 @@ public record StoredBackup(
 
     /** Returns this backup as it is after the {@link GroupCommand.ResetComparison} that it still needs, if any. */
     public StoredBackup withValidComparison() {
-        return needsNewComparison() ? withForkLayer(Layers.EMPTY).withSizes(0, null) : this;
+        if (needsNewComparison()) {
+            return withForkLayer(Layers.EMPTY).withSizes(0, null);
+        }
+        // Release 0.4.0 missed the differences of a renumbered disk unless a deletion had erased it.
+        boolean hasMissedDisk = label.resolveChangeList() == Backup.ChangeList.EXACT
+                && label.divergedBytes() < layout.countRenumberedBytes(findForkDiskNames());
+        return hasMissedDisk ? withSizes(0, null) : this;
+    }
+
+    /** Returns the disks of {@link #forkLayerId} by number, or null if they have the numbers of {@link #layout}. */
+    public @Nullable List<String> findForkDiskNames() {
+        Backup.Fork fork = label.fork();
+        return forkDiskNames != null || fork == null || forkLayerId == Layers.EMPTY ? forkDiskNames : fork.diskNames();
     }
 
     /** An earlier release's label does not say whether it is a copy, which may be compared with a later state than its fork. */
