@@ -1,8 +1,10 @@
 package dev.custody.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyRequest;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.ApplyResult.GroupChange;
@@ -22,6 +24,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.DiskSource;
+import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
@@ -30,6 +33,7 @@ import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.RegionPair;
 import dev.custody.model.ServerSpec;
+import dev.custody.model.ServerStopText;
 import dev.custody.model.SpecDifference;
 import dev.custody.model.SpecEffect;
 import java.time.Duration;
@@ -60,8 +64,8 @@ final class GroupFileApplier {
     }
 
     /** Each group refuses its spec if it has changed since the state that was read before {@code checkNotSuperseded}. */
-    ApplyResult applyFile(GroupFile file, boolean dryRun, ApiCall call) {
-        Map<String, ValidGroup> groups = validateFile(file);
+    ApplyResult applyFile(ApplyRequest request, boolean dryRun, ApiCall call) {
+        Map<String, ValidGroup> groups = validateFile(new GroupFile(request.groups()));
         groups.keySet().forEach(CallerScope::checkGroup);
         groups.values()
                 .forEach(group ->
@@ -74,6 +78,7 @@ final class GroupFileApplier {
         Map<String, GroupReply.Detail> details = calls.readDetails(placedNames, GroupCalls.COMMAND_TIMEOUT);
         refuseIfRecoveryWaits(listRecoveringPlacements(placedNames));
         Map<String, GroupChange> changes = planChanges(groups, placedNames, details);
+        groups.values().forEach(group -> checkRemovalsConfirmed(request, group.spec(), details, changes));
         new DependencyCheck(region, calls)
                 .checkFile(
                         GroupFileValidator.createGraph(groups.values()),
@@ -186,6 +191,33 @@ final class GroupFileApplier {
             }
         });
         return changes;
+    }
+
+    /** The primary refuses the spec if the one in {@code details} is no longer current. */
+    private static void checkRemovalsConfirmed(
+            ApplyRequest request,
+            GroupSpec spec,
+            Map<String, GroupReply.Detail> details,
+            Map<String, GroupChange> changes) {
+        GroupReply.Detail detail = details.get(spec.name());
+        if (detail == null
+                || detail.spec() == null
+                || requireNonNull(changes.get(spec.name())).change() != Change.UPDATED) {
+            return;
+        }
+        Set<String> keptNames = spec.listDisks().stream().map(DiskSpec::name).collect(Collectors.toSet());
+        detail.spec().listDisks().stream()
+                .map(DiskSpec::name)
+                .filter(name -> !keptNames.contains(name) && !request.mayRemoveDisk(spec.name(), name))
+                .findFirst()
+                .ifPresent(name -> changes.put(
+                        spec.name(),
+                        new GroupChange(
+                                spec.name(),
+                                Change.REFUSED,
+                                RefusalReason.INVALID_SPEC_CHANGE,
+                                "the file lacks disk %s of group %s, whose removal was not confirmed. Next: custody group show %2$s, then apply the file again"
+                                        .formatted(name, spec.name()))));
     }
 
     private GroupChange planNewGroup(ValidGroup group) {
@@ -303,7 +335,10 @@ final class GroupFileApplier {
                 planned.group(),
                 isStopping ? Change.STOPPING : planned.change(),
                 null,
-                isStopping ? reply.result().message() : "",
+                isStopping
+                        ? reply.result().message()
+                        : requireNonNullElse(
+                                ServerStopText.findClauses(reply.result().message()), ""),
                 planned.differences(),
                 planned.effects().isEmpty() ? reply.effects() : planned.effects(),
                 reply.result().backupId());

@@ -1,9 +1,9 @@
 package dev.custody.api;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyRequest;
 import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupDiff;
-import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
@@ -50,7 +50,7 @@ final class GroupRoutes {
                 Route.createChange(
                         "/v1/groups/apply",
                         "apply_groups",
-                        call -> applier.applyFile(call.readBody(GroupFile.class), call.getFlag("dry_run"), call),
+                        call -> applier.applyFile(call.readBody(ApplyRequest.class), call.getFlag("dry_run"), call),
                         "dry_run",
                         "force",
                         "remove_disks"),

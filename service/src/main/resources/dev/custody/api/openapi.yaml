@@ -373,7 +373,7 @@ paths:
         - $ref: '#/components/parameters/RemoveDisks'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/GroupFile'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/ApplyRequest'}}}
       responses:
         '200':
           description: OK
@@ -1136,12 +1136,17 @@ components:
         name: {type: string}
         diverged_bytes: {type: integer, format: int64}
         differing_bytes: {type: integer, format: int64}
-    GroupFile:
+    ApplyRequest:
+      description: A group file
       type: object
       additionalProperties: false
       required: [groups]
       properties:
         groups: {type: array, items: {$ref: '#/components/schemas/GroupFile.Group'}}
+        confirmed_removals:
+          description: By group name, the only disks that remove_disks may remove. If absent, it removes any that the file omits
+          type: object
+          additionalProperties: {type: array, items: {type: string}}
     GroupFile.Group:
       type: object
       additionalProperties: false
@@ -1390,6 +1395,7 @@ components:
         host: {type: [string, 'null']}
         condition: {oneOf: [{$ref: '#/components/schemas/ServerCondition'}, {type: 'null'}]}
         handover: {oneOf: [{$ref: '#/components/schemas/HandoverStatus'}, {type: 'null'}]}
+        killed_by_restart: {type: boolean, description: The handover is a restart that killed the previous instance after stop_grace}
     HandoverStatus:
       description: A server's latest handover, migration or restart
       type: object

@@ -172,7 +172,8 @@ final class FakeRegion implements Region, GroupClient {
             case GroupRequest.GetStatus _, GroupRequest.GetQuickStatus _ -> createStatus(group);
             case GroupRequest.GetDetail detail -> createDetail(group, detail.afterBackupId());
             case GroupRequest.ListServers _ ->
-                new GroupReply.Servers(List.of(new ServerStatus(group.spec.name(), "db", null, null, null, null)), 0);
+                new GroupReply.Servers(
+                        List.of(new ServerStatus(group.spec.name(), "db", null, null, null, null, false)), 0);
             case GroupRequest.FindTimeline find ->
                 new GroupReply.Timeline(RecoveryTimeline.createForActivation(find.requestId(), 1, List.of(), null, 0));
             case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);

@@ -129,6 +129,26 @@ class GroupRoutesTest {
     }
 
     @Test
+    void removesOnlyConfirmedDisks() {
+        api.createGroups("orders");
+        api.region.changes.clear();
+        String body = "{'groups': [%s], 'confirmed_removals': %%s}"
+                .formatted(formatGroup("orders", "north", "1GiB").replace("'data'", "'other'"));
+        String path = "/v1/groups/apply?remove_disks=true";
+
+        for (String confirmedRemovals : List.of("{}", "{'orders': ['old']}", "{'other': ['data']}")) {
+            assertThat(api.post(path, body.formatted(confirmedRemovals), ApplyResult.class)
+                            .results())
+                    .singleElement()
+                    .returns(Change.REFUSED, ApplyResult.GroupChange::change)
+                    .matches(change -> change.message().contains("disk data"));
+        }
+        assertThat(api.region.changes).isEmpty();
+        assertThat(listChanges(api.post(path, body.formatted("{'orders': ['data']}"), ApplyResult.class)))
+                .containsExactly(Change.UPDATED);
+    }
+
+    @Test
     void changesNothingIfOneGroupIsRefused() {
         api.createGroups("grown", "shrunk");
         api.region.changes.clear();

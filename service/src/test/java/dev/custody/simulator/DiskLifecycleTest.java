@@ -20,6 +20,7 @@ import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerSpec;
+import dev.custody.model.ServerStopText;
 import dev.custody.model.SpecEffect;
 import dev.custody.servers.ServerInstance;
 import java.time.Duration;
@@ -201,6 +202,26 @@ final class DiskLifecycleTest {
         pair.scheduler.runFor(Duration.ofSeconds(20));
 
         assertThat(deleteBackup(source).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void removalListsItsServerAsStoppedAndReportsItsKill() {
+        disk.close();
+        Map<String, SimulatedHost> hosts = SimulatedHost.installHosts(north, GROUP_NAME);
+        hosts.values().forEach(host -> host.ignoresStop = true);
+        pair.restartRegion(north, _ -> {});
+        BackupFixture.applySpec(north, createManagedSpec(List.of(List.of(KEPT_NAME, REMOVED_NAME))));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        GroupSpec spec = createManagedSpec(List.of(List.of(KEPT_NAME)));
+
+        assertThat(applySpec(north, spec, Map.of()).result().outcome()).isEqualTo(Outcome.RUNNING);
+        pair.scheduler.runFor(Duration.ofSeconds(8));
+
+        assertThat(north.awaitStatus(GROUP_NAME).serversNotRunning())
+                .singleElement()
+                .matches(server -> server.message().equals("stopped for the removal of a disk"));
+        assertThat(applySpec(north, spec, Map.of()).result().message())
+                .endsWith(ServerStopText.KILLED_PREFIX + KEPT_NAME);
     }
 
     @Test

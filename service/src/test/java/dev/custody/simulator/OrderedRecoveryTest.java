@@ -20,6 +20,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerAction;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Shards;
@@ -439,6 +440,111 @@ class OrderedRecoveryTest {
 
         assertThat(store.findJob("release").groups().getFirst().result().message())
                 .endsWith("dependants that were not done: unplaced");
+    }
+
+    @Test
+    void failoverFailsIfItsTargetGivesTheGroupUpBeforeTheServerIsReady() {
+        createTiers(1);
+        brokenGroups.add(OTHER);
+        String requestId = submitJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER));
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+
+        runJob(pair.south, JobAction.RELEASE, false, List.of(OTHER));
+
+        CommandResult result = awaitJob(pair.north, requestId).get(OTHER);
+        assertThat(result.reason()).isEqualTo(RefusalReason.SERVERS_NOT_RUNNING);
+        assertThat(result.downtimeMillis()).isNull();
+    }
+
+    @Test
+    void dependencyThatIsStoppingInThePeerDoesNotCountAsReady() {
+        createTiers(1);
+        delayStop(DATABASE, Duration.ofSeconds(30));
+        submitJob(pair.north, JobAction.FAILOVER, false, List.of(DATABASE));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        runJob(pair.north, JobAction.FAILOVER, false, List.of(WEB));
+
+        assertThat(listStarts(WEB))
+                .singleElement()
+                .matches(start -> start.readyGroups().contains(DATABASE));
+    }
+
+    @Test
+    void slowStopOfADependencyDoesNotCountAgainstItsStart() {
+        createTiers(1);
+        delayStop(DATABASE, Duration.ofSeconds(70));
+        hostsByRegion.get("south").values().forEach(host -> host.commands.readyTimeout = null);
+
+        assertThat(runJob(pair.north, JobAction.FAILOVER, false, List.of(DATABASE, WEB))
+                        .values())
+                .extracting(CommandResult::outcome)
+                .containsOnly(Outcome.DONE);
+    }
+
+    @Test
+    void asksReadyDependenciesAgainAfterWaitingForAnother() {
+        createTiers(1);
+        applySpec(pair.north.awaitDetail(WEB).spec().withStartAfter(List.of(DIRECTORY, OTHER)));
+        runJob(pair.north, JobAction.FAILOVER, false, List.of(DIRECTORY));
+        brokenGroups.add(OTHER);
+        runJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER, WEB));
+        runJob(pair.south, JobAction.RELEASE, false, List.of(DIRECTORY));
+
+        brokenGroups.clear();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(listStarts(WEB)).isEmpty();
+        runJob(pair.south, JobAction.TAKEOVER, false, List.of(DIRECTORY));
+        awaitReadiness(WEB);
+    }
+
+    @Test
+    void startsABlockedDrillOnRequest() {
+        createTiers(1);
+        brokenGroups.add(DATABASE + ".drill");
+        runJob(pair.south, JobAction.START_DRILL, false, List.of(DATABASE, WEB));
+
+        runJob(pair.south, JobAction.START_SERVERS, true, List.of(WEB + ".drill"));
+
+        assertThat(listStarts(WEB + ".drill")).hasSize(1);
+    }
+
+    @Test
+    void retriesNoHookWhileAMovedServerIsNotReady() {
+        createTiers(1);
+        hostsByRegion
+                .get("south")
+                .values()
+                .forEach(host ->
+                        host.commands.hookResult = () -> CompletableFuture.completedFuture(Optional.of("exit code 7")));
+        runJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER));
+        String idleHost = hostsByRegion.get("south").entrySet().stream()
+                .filter(entry -> entry.getValue().listAdoptedInstances().isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+        brokenGroups.add(OTHER);
+
+        pair.south.awaitReply(
+                OTHER,
+                new GroupRequest.ChangeServer("main", ServerAction.RESTART, idleHost, "move", Long.MAX_VALUE, false, null, false));
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+
+        assertThat(hostsByRegion.get("south").values().stream().flatMap(host -> host.commands.hookRuns.stream()))
+                .isNotEmpty()
+                .noneMatch(run -> run.event().hosts().containsValue(idleHost));
+    }
+
+    /** The group's servers in north exit {@code stopDuration} after their signal, and all others at once. */
+    private void delayStop(String groupName, Duration stopDuration) {
+        hostsByRegion.get("north").values().forEach(host -> {
+            host.ignoresStop = true;
+            host.stopGrace = stopDuration.multipliedBy(2);
+            host.stopRequestListener = instance -> pair.scheduler.schedule(
+                    instance.groupName().equals(groupName) ? stopDuration : Duration.ZERO,
+                    () -> host.killInstance(instance));
+        });
     }
 
     /** A simulated node has one shard, whose supervisor adopts only the servers of its own groups and drills. */

@@ -8,11 +8,15 @@ import static dev.custody.model.ServerAction.RESTART;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerSpec;
 import java.time.Duration;
 import java.util.List;
@@ -147,6 +151,54 @@ final class ServerHandoverTest {
         assertThat(migrations.awaitRunningServer().host()).isEqualTo(targetName);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartReportsWhetherItKilledTheServer(boolean ignoresStop) {
+        SimulatedHost source = startMachine().get(sourceName);
+        source.ignoresStop = ignoresStop;
+        source.stopGrace = Duration.ofSeconds(8);
+
+        migrations.changeServer(RESTART, targetName);
+
+        assertThat(migrations.awaitRunningServer().killedByRestart()).isEqualTo(ignoresStop);
+    }
+
+    @Test
+    void movedServerReturnsToTheHostInItsSpecOnceItsNodeIsRemoved() {
+        startMachine();
+        migrations.changeServer(RESTART, targetName);
+        migrations.awaitRunningServer();
+
+        north.region().editHosts = hosts -> hosts.filter(host -> !host.name().equals(targetName));
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+
+        assertThat(migrations.awaitRunningServer().host()).isEqualTo(sourceName);
+    }
+
+    @Test
+    void checksAChangedServerAgainstTheHostThatItHasMovedTo() {
+        startMachine();
+        migrations.changeServer(RESTART, targetName);
+        migrations.awaitRunningServer();
+        north.region().editHosts = hosts -> hosts.map(
+                host -> host.name().equals(targetName) ? new RegionHosts.Host(targetName, true, true, Map.of()) : host);
+
+        assertThat(defineMachine(2, sourceName).reason()).isEqualTo(RefusalReason.UNKNOWN_DRIVER);
+    }
+
+    @Test
+    void listsThePresentHostWhileNewerCustodyPreventsAMove() {
+        startMachine();
+        pair.awaitMirrored();
+        pair.south.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE);
+        pair.awaitStatus(north, GroupReply.Status::splitBrainRisk);
+
+        defineMachine(1, targetName);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(migrations.readServer().host()).isEqualTo(sourceName);
+    }
+
     private Map<String, SimulatedHost> startMachine() {
         Map<String, SimulatedHost> hosts = SimulatedHost.installHosts(north, GROUP_NAME);
         pair.restartRegion(north, _ -> {});
@@ -155,7 +207,7 @@ final class ServerHandoverTest {
         return hosts;
     }
 
-    private void defineMachine(int bootOrder, String hostName) {
+    private CommandResult defineMachine(int bootOrder, String hostName) {
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
         var server = new ServerSpec(
                 "db",
@@ -164,8 +216,10 @@ final class ServerHandoverTest {
                 Map.of(),
                 Map.of("north", hostName),
                 spec.listDisks());
-        north.awaitReply(
-                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+        return north.awaitReply(
+                        GROUP_NAME,
+                        new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false))
+                .result();
     }
 
     private GuestConnections connectGuest(int nodeIndex, String suffix) {

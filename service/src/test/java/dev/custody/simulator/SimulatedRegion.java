@@ -31,6 +31,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A region's nodes, its network, and stand-ins for the parts that ZooKeeper provides. */
 final class SimulatedRegion {
@@ -54,6 +55,9 @@ final class SimulatedRegion {
     private Duration auditDelay = AUDIT_DELAY;
     private BiFunction<SimulatedEventLoop, Network, ServerSupervisor> supervisorFactory =
             (loop, _) -> new SimulatedServers(loop, this::listHosts);
+
+    /** Changes the hosts that the region reports, as the removal of a node or of a driver does. */
+    UnaryOperator<Stream<RegionHosts.Host>> editHosts = UnaryOperator.identity();
 
     SimulatedRegion(Scheduler scheduler, RegionPair pair, NetworkFabric link) {
         this.scheduler = scheduler;
@@ -107,6 +111,10 @@ final class SimulatedRegion {
     }
 
     List<RegionHosts.Host> listHosts() {
+        return editHosts.apply(listAllHosts().stream()).toList();
+    }
+
+    private List<RegionHosts.Host> listAllHosts() {
         Map<String, DriverType> driverTypes = new TreeMap<>(Map.of(
                 "process",
                 DriverType.PROCESS,

@@ -172,7 +172,7 @@ final class MessageFuzzTest {
                                 id,
                                 1,
                                 new GroupReply.Servers(
-                                        List.of(new ServerStatus("g", "db", "vm", "a", null, handover)), 1)),
+                                        List.of(new ServerStatus("g", "db", "vm", "a", null, handover, true)), 1)),
                         new GroupMessage.Call(
                                 id,
                                 1,

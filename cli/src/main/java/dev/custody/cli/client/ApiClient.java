@@ -1,6 +1,7 @@
 package dev.custody.cli.client;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyRequest;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.AttachmentList;
 import dev.custody.api.model.BackupChanges;
@@ -189,14 +190,14 @@ public final class ApiClient {
     }
 
     public ApplyResult applyGroups(GroupFile file, boolean dryRun) {
-        return applyGroups(file, dryRun, false, false);
+        return applyGroups(new ApplyRequest(file.groups(), null), dryRun, false, false);
     }
 
-    public ApplyResult applyGroups(GroupFile file, boolean dryRun, boolean force, boolean removesDisks) {
+    public ApplyResult applyGroups(ApplyRequest request, boolean dryRun, boolean force, boolean removesDisks) {
         return sendChange(
                 "/v1/groups/apply?dry_run=" + dryRun + (force ? "&force=true" : "")
                         + (removesDisks ? "&remove_disks=true" : ""),
-                file,
+                request,
                 ApplyResult.class,
                 dryRun);
     }

@@ -3,6 +3,7 @@ package dev.custody.cli.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.ApplyRequest;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.GroupFile;
@@ -59,6 +60,7 @@ public final class GroupApplier {
     private final boolean force;
     private final boolean removesDisks;
     private final Consumer<String> warningListener;
+    private @Nullable Map<String, List<String>> confirmedRemovals;
 
     public GroupApplier(ClusterClient cluster, Deadline deadline, Consumer<String> warningListener) {
         this(cluster, deadline, warningListener, false, false);
@@ -77,6 +79,18 @@ public final class GroupApplier {
         this.cluster = cluster;
         this.warningListener = warningListener;
         this.retrier = new OutageRetrier(deadline, warningListener);
+    }
+
+    /** Makes later calls refuse a group that would lose a disk which {@code plan} does not remove. */
+    public void restrictRemovals(List<Result> plan) {
+        confirmedRemovals = plan.stream()
+                .collect(Collectors.groupingBy(
+                        Result::group,
+                        Collectors.flatMapping(
+                                result -> result.effects().stream()
+                                        .filter(effect -> effect.kind() == SpecEffect.Kind.REMOVE_DISK)
+                                        .map(SpecEffect::name),
+                                Collectors.toList())));
     }
 
     /** A region that does not answer is left out, which fails the file unless the other region takes every group. */
@@ -124,7 +138,7 @@ public final class GroupApplier {
 
     private ApplyResult checkFile(ApiClient region, GroupFile file) {
         return convertRefusal(
-                () -> region.applyGroups(file, true, force, removesDisks),
+                () -> region.applyGroups(new ApplyRequest(file.groups(), confirmedRemovals), true, force, removesDisks),
                 message -> new ApplyResult(
                         region.getRegionName(),
                         true,
@@ -158,8 +172,8 @@ public final class GroupApplier {
         Map<String, ApplyResult.GroupChange> changes = new LinkedHashMap<>();
         List<GroupFile.Group> remaining = groups;
         do {
-            var file = new GroupFile(remaining);
-            retrier.retryRequest(() -> region.applyGroups(file, false, force, removesDisks))
+            var request = new ApplyRequest(remaining, confirmedRemovals);
+            retrier.retryRequest(() -> region.applyGroups(request, false, force, removesDisks))
                     .results()
                     .forEach(change -> changes.merge(change.group(), change, GroupApplier::keepEffects));
             remaining = remaining.stream()

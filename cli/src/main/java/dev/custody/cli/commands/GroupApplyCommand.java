@@ -71,7 +71,9 @@ final class GroupApplyCommand extends ClusterCommand {
         var applier = new GroupApplier(
                 cluster.restrictToRegion(regionName), deadline, output::printWarning, force, removesDisks);
         if (removesDisks && !changeOptions.dryRun && !changeOptions.confirmed) {
-            confirmRemovals(applier.applyFile(file, true));
+            List<GroupApplier.Result> plan = applier.applyFile(file, true);
+            confirmRemovals(plan);
+            applier.restrictRemovals(plan);
             deadline.restartTimeout();
         }
         List<GroupApplier.Result> results = applier.applyFile(file, changeOptions.dryRun);
@@ -178,7 +180,11 @@ final class GroupApplyCommand extends ClusterCommand {
         for (GroupApplier.Result result : results) {
             result.effects().forEach(effect -> table.addRow(result.group(), result.region(), effect.formatText()));
             if (result.backupId() != null) {
-                table.addRow(result.group(), result.region(), "create backup " + result.backupId());
+                table.addRow(
+                        result.group(),
+                        result.region(),
+                        "create backup " + result.backupId()
+                                + (result.message().isEmpty() ? "" : "; " + result.message()));
             }
         }
         return results.stream().allMatch(result -> result.effects().isEmpty()) ? "" : "\n" + table.formatRows();

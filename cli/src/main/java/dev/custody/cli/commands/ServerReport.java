@@ -4,6 +4,7 @@ import dev.custody.api.model.ServerList;
 import dev.custody.cli.Table;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.ServerStatus;
+import dev.custody.model.ServerStopText;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,13 @@ record ServerReport(List<ServerList> regions, List<String> unreachableRegions) {
     }
 
     static String formatServer(ServerStatus server) {
-        return "%s/%s: %s%s"
+        return "%s/%s: %s%s%s"
                 .formatted(
                         server.group(),
                         server.name(),
                         formatHandover(server.handover()),
-                        server.host() == null ? "" : "; on %s it is %s".formatted(server.host(), formatState(server)));
+                        server.host() == null ? "" : "; on %s it is %s".formatted(server.host(), formatState(server)),
+                        server.killedByRestart() ? "; " + ServerStopText.KILLED_PREFIX + server.name() : "");
     }
 
     String formatText() {

@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A group file, and the body of {@code POST /v1/groups/apply[?dry_run=true]}, whose response is {@link ApplyResult}.
+ * A group file.
  * Nothing in it is checked, so any component may be null, until {@link GroupFileValidator} has accepted it.
  */
 public record GroupFile(@Nullable List<Group> groups) {

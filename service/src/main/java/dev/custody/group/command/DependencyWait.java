@@ -8,7 +8,6 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
 import dev.custody.model.Units;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -38,10 +37,16 @@ final class DependencyWait {
     /** The last answer of each remaining dependency, as {@code WAITING} or {@code FAILED}. */
     private final Map<String, Readiness> answers = new TreeMap<>();
 
-    private final List<String> notes = new ArrayList<>();
+    private final Map<String, String> notesByDependency = new TreeMap<>();
+
+    /** The dependencies that were ready while another was not. They are asked again before the wait ends. */
+    private final Set<String> outdatedNames = new TreeSet<>();
 
     /** The start of the timeouts: when the wait began, or when a dependency was last in a wait with its own timeout. */
     private long progressMillis;
+
+    /** When a dependency was last in the peer region. Its start here cannot have begun earlier. */
+    private long lastPeerAnswerMillis = Long.MIN_VALUE;
 
     private boolean isStopped;
 
@@ -71,7 +76,7 @@ final class DependencyWait {
 
     /** Lists the dependencies that count as ready although they do not run in this region. */
     List<String> listNotes() {
-        return notes;
+        return List.copyOf(notesByDependency.values());
     }
 
     /** Returns {@code WAITING} or {@code FAILED}, with the chain from this group to the cause. */
@@ -93,7 +98,7 @@ final class DependencyWait {
     private void queryGroup(String groupName) {
         if (queriedNames.add(groupName)) {
             // A report from just before the loss of the peer must not end the wait.
-            boolean acceptsPeer = !jobDependencies.contains(groupName) || hasElapsed(PEER_TIMEOUT);
+            boolean acceptsPeer = !jobDependencies.contains(groupName) || hasElapsed(progressMillis, PEER_TIMEOUT);
             queries.queryGroup(groupName, new GroupRequest.GetReadiness(acceptsPeer), answer -> {
                 queriedNames.remove(groupName);
                 if (!isStopped && !context.isStopped()) {
@@ -106,13 +111,19 @@ final class DependencyWait {
     /** Only the first remaining dependency and the failed ones are polled, so the load does not grow with the edges. */
     private void recordAnswer(String groupName, Readiness reply, boolean acceptsPeer) {
         Readiness previous = describeWait();
+        notesByDependency.remove(groupName);
         Readiness answer = evaluateReply(groupName, reply, acceptsPeer);
         if (answer == null) {
             remainingNames.remove(groupName);
             answers.remove(groupName);
+            if (remainingNames.isEmpty()) {
+                remainingNames.addAll(outdatedNames);
+                outdatedNames.clear();
+            }
             remainingNames.forEach(this::queryGroup);
         } else {
             answers.put(groupName, answer);
+            dependencies.stream().filter(name -> !remainingNames.contains(name)).forEach(outdatedNames::add);
             if (answer.state() == State.FAILED
                     || groupName.equals(remainingNames.iterator().next())) {
                 queryGroup(groupName);
@@ -130,6 +141,9 @@ final class DependencyWait {
             // Concurrent applies, or a restore of an old spec, escape the apply's check.
             return new Readiness(State.FAILED, reply.groupNames().subList(0, cycleIndex), "start_after forms a cycle");
         }
+        if (reply.state() == State.PENDING_IN_PEER || reply.state() == State.READY_IN_PEER) {
+            lastPeerAnswerMillis = context.getLoop().getMonotonicMillis();
+        }
         return switch (reply.state()) {
             case READY -> null;
             case FAILED -> reply;
@@ -137,12 +151,13 @@ final class DependencyWait {
                 progressMillis = context.getLoop().getMonotonicMillis();
                 yield reply;
             }
-            case PENDING -> applyTimeout(reply, ServerStartWaiter.START_TIMEOUT);
-            case PENDING_IN_PEER -> applyTimeout(reply, PEER_TIMEOUT);
+            case PENDING ->
+                applyTimeout(reply, Math.max(progressMillis, lastPeerAnswerMillis), ServerStartWaiter.START_TIMEOUT);
+            case PENDING_IN_PEER -> applyTimeout(reply, progressMillis, PEER_TIMEOUT);
             // A drill that has been stopped looks like one that its job has yet to create.
             case DELETED ->
                 Names.isDrillName(groupName)
-                        ? applyTimeout(reply, ServerStartWaiter.START_TIMEOUT)
+                        ? applyTimeout(reply, progressMillis, ServerStartWaiter.START_TIMEOUT)
                         : skipDependency(groupName, reply);
             case READY_IN_PEER ->
                 acceptsPeer
@@ -152,12 +167,12 @@ final class DependencyWait {
     }
 
     private @Nullable Readiness skipDependency(String groupName, Readiness reply) {
-        notes.add("started without %s: %s".formatted(groupName, reply.cause()));
+        notesByDependency.put(groupName, "started without %s: %s".formatted(groupName, reply.cause()));
         return null;
     }
 
-    private Readiness applyTimeout(Readiness reply, Duration timeout) {
-        return hasElapsed(timeout)
+    private Readiness applyTimeout(Readiness reply, long startMillis, Duration timeout) {
+        return hasElapsed(startMillis, timeout)
                 ? new Readiness(
                         State.FAILED,
                         reply.groupNames(),
@@ -165,7 +180,7 @@ final class DependencyWait {
                 : new Readiness(State.WAITING, reply.groupNames(), reply.cause());
     }
 
-    private boolean hasElapsed(Duration timeout) {
-        return context.getLoop().getMonotonicMillis() - progressMillis >= timeout.toMillis();
+    private boolean hasElapsed(long startMillis, Duration timeout) {
+        return context.getLoop().getMonotonicMillis() - startMillis >= timeout.toMillis();
     }
 }

@@ -19,6 +19,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerSpec;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -100,12 +101,24 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
                 .toList();
     }
 
-    void stopServers(GroupSpec newSpec) {
-        servers.suspendServers(listAffectedServers(newSpec));
+    void stopServers(GroupRequest.ApplySpec request) {
+        servers.suspendServers(listAffectedServers(request.spec()), request.requestId());
     }
 
     void resumeServers() {
-        servers.suspendServers(List.of());
+        servers.resumeServers();
+    }
+
+    /** Lists the servers that lose a disk and were killed. A repeated request need not have the ID of the one that stopped them. */
+    List<String> listKilledServers(GroupRequest.ApplySpec request) {
+        Set<String> killedNames =
+                new HashSet<>(context.getProposed().getOwners().listKilledServers());
+        if (!request.requestId().isEmpty()) {
+            killedNames.addAll(context.getProposed().getServerStops().listKilledServers(request.requestId()));
+        }
+        return listAffectedServers(request.spec()).stream()
+                .filter(killedNames::contains)
+                .toList();
     }
 
     String createBackup(GroupRequest.ApplySpec request) {

@@ -29,8 +29,10 @@ import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.ServerStatus;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +53,29 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
                             context.getGroupName(),
                             server.name(),
                             server.driver(),
-                            server.driver() == null ? null : servers.getHost(server, state),
+                            server.driver() == null ? null : findPresentHost(server, conditions.get(server.name())),
                             conditions.get(server.name()),
-                            handover == null ? null : handover.status());
+                            handover == null ? null : handover.status(),
+                            handover != null
+                                    && handover.status().kind() == Kind.RESTART
+                                    && state.getServerStops()
+                                            .listKilledServers(handover.status().requestId())
+                                            .contains(server.name()));
                 })
                 .toList();
         return new GroupReply.Servers(statuses, state.getLogIndex());
+    }
+
+    /** While the peer holds newer custody, a running server stays on its former host. */
+    private String findPresentHost(ServerSpec server, @Nullable ServerCondition condition) {
+        String assignedHost = servers.getHost(server, context.getCommitted());
+        List<String> instanceHosts = context.getCommitted().getOwners().copyInstanceIds().entrySet().stream()
+                .filter(entry -> entry.getValue().containsKey(server.name()))
+                .map(Map.Entry::getKey)
+                .toList();
+        return condition != null || instanceHosts.isEmpty() || instanceHosts.contains(assignedHost)
+                ? assignedHost
+                : instanceHosts.getFirst();
     }
 
     /** The end or the replacement of an external handover depends on the open connections, so attaches wait meanwhile. */
@@ -236,13 +255,15 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
                 .copyInstanceIds()
                 .getOrDefault(sourceHost, Map.of())
                 .get(server.name());
-        boolean isStopping =
-                sourceId != null && state.getServerStops().getStops().containsKey(sourceId);
+        ServerStops.Stop loggedStop =
+                sourceId == null ? null : state.getServerStops().getStops().get(sourceId);
         Owner source = sourceId == null ? null : new Owner(sourceId, sourceHost);
         if (request.action() == ServerAction.RESTART) {
             // The stop comes first, because a repeated request does nothing once the declaration has committed.
-            if (sourceId != null && !isStopping) {
-                var stop = new ServerStops.Stop(sourceHost, server.name(), List.of(), false);
+            if (sourceId != null && (loggedStop == null || !loggedStop.isKilled())) {
+                Set<String> requestIds = new LinkedHashSet<>(loggedStop == null ? List.of() : loggedStop.requestIds());
+                requestIds.add(request.requestId());
+                var stop = new ServerStops.Stop(sourceHost, server.name(), List.copyOf(requestIds), false);
                 proposeUnlessDryRun(
                         request,
                         new GroupCommand.StopInstances(
@@ -259,7 +280,7 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
             return "it is already on node " + targetHost;
         }
         ServerCondition condition = mapConditions().get(server.name());
-        if (source == null || isStopping || (condition != null && !condition.mayStillStart())) {
+        if (source == null || loggedStop != null || (condition != null && !condition.mayStillStart())) {
             return "it is not running; use `custody server restart --to-host`";
         }
         var instances =

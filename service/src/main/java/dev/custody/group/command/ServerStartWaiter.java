@@ -103,7 +103,13 @@ public record ServerStartWaiter(
             return null;
         }
         ServerQuery localQuery = servers.hasManagedServers()
-                ? callback -> callback.accept(new ServerReport(servers.listServersNotRunning(), null))
+                ? callback -> callback.accept(new ServerReport(
+                        context.getCommitted().getCustody().current().isActive()
+                                ? servers.listServersNotRunning()
+                                : listAbandonedServers(
+                                        context.getRegions().localRegion(),
+                                        context.getCommitted().getTimelines().findLatest()),
+                        null))
                 : null;
         return switch (action) {
             case TAKEOVER, RESTORE_IN_PLACE ->
@@ -136,7 +142,25 @@ public record ServerStartWaiter(
                 report -> callback.accept(
                         report == null
                                 ? null
-                                : new ServerReport(report.serversNotRunning(), measureStartup(report.timeline()))));
+                                : new ServerReport(
+                                        report.record().custody().isActive()
+                                                ? report.serversNotRunning()
+                                                : listAbandonedServers(
+                                                        context.getRegions().peerRegion(), report.timeline()),
+                                        measureStartup(report.timeline()))));
+    }
+
+    /** A region that is no longer active lists no condition, so only its last activation's {@code timeline} shows a readiness. */
+    private List<ServerCondition> listAbandonedServers(String regionName, @Nullable RecoveryTimeline timeline) {
+        return timeline != null && timeline.startup().readyMillis() != null
+                ? List.of()
+                : servers.mapHosts().keySet().stream()
+                        .map(name -> new ServerCondition(
+                                name,
+                                regionName,
+                                ServerCondition.State.STOPPED,
+                                "the region gave the group up before its servers were ready"))
+                        .toList();
     }
 
     private static @Nullable Long measureStartup(@Nullable RecoveryTimeline timeline) {

@@ -85,7 +85,8 @@ public final class ServerStartup {
             // The success of a run that names the former hosts must not count.
             hookRunner.cancelRuns();
             logStartup(timeline, startup.withReadiness(getTimeMillis(), hooks.listHookNames(), digestHosts()), null);
-        } else if (!startup.pendingHooks().isEmpty()) {
+        } else if (!startup.pendingHooks().isEmpty() && digestHosts().equals(startup.hostsDigest())) {
+            // A hook names the present hosts, so it waits while a server has moved and is not ready yet.
             hookRunner.advance(timeline);
         }
     }
@@ -94,7 +95,7 @@ public final class ServerStartup {
     record StartAction(ServerStartup startup, boolean force) implements GroupAction {
         @Override
         public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
-            return rules.checkOwnership(expectedEpoch);
+            return rules.checkActive(expectedEpoch);
         }
 
         @Override

@@ -27,6 +27,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerSpec;
 import dev.custody.model.SpecEffect;
 import java.util.ArrayList;
 import java.util.List;
@@ -205,6 +206,7 @@ public final class SpecChanges {
         }
         refusal = context.getRules().checkActive(context.getProposed().getCustody());
         refusal = refusal != null ? refusal : removal.checkChange(request);
+        refusal = refusal != null ? refusal : checkMovedServers(request.spec());
         refusal = refusal != null ? refusal : limits.checkAppliedSpec(request.spec());
         if (refusal != null || listNewSources(request).isEmpty()) {
             return refusal;
@@ -215,6 +217,24 @@ public final class SpecChanges {
                         .refuse(
                                 RefusalReason.INVALID_SPEC_CHANGE,
                                 "{group} is not mirrored while a disk is copied, so rpo_policy strict would hold its writes. Next: add the disk under rpo_policy enforce");
+    }
+
+    /** The API checks the hosts in the spec. A server that has moved keeps its host while those are unchanged. */
+    private @Nullable Refusal checkMovedServers(GroupSpec spec) {
+        GroupState state = context.getProposed();
+        List<ServerSpec> movedServers = new ArrayList<>();
+        for (ServerSpec server : spec.servers()) {
+            ServerSpec previous = getActiveSpec().findServer(server.name());
+            if (previous != null
+                    && previous.hosts().equals(server.hosts())
+                    && state.getHandovers().findHost(server.name()) != null) {
+                movedServers.add(server.withHost(context.getRegions().localRegion(), servers.getHost(server, state)));
+            }
+        }
+        return movedServers.isEmpty()
+                ? null
+                : new ServerCheck(servers.describeHosts())
+                        .checkAppliedSpec(spec.withServers(spec.name(), movedServers), null);
     }
 
     private Map<String, DiskSource> listNewSources(GroupRequest.ApplySpec request) {
@@ -238,7 +258,7 @@ public final class SpecChanges {
         } else if (request.dryRun()) {
             result = CommandResults.createDone("changed", context.getProposedEpoch());
         } else if (awaitsStop || !removal.listServersToStop(request.spec()).isEmpty()) {
-            removal.stopServers(request.spec());
+            removal.stopServers(request);
             result = CommandResults.createRunning(
                     "the servers that lose a disk are stopping, and nothing is removed yet. Next: repeat the command, or they start again",
                     context.getProposedEpoch());
@@ -269,6 +289,7 @@ public final class SpecChanges {
         long timeMillis = context.getLoop().getWallClockMillis();
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout());
         List<Integer> removedNumbers = removal.listRemovedNumbers(request.spec());
+        String kills = CommandResults.describeKilled(removal.listKilledServers(request));
         String backupId = removedNumbers.isEmpty() ? null : removal.createBackup(request);
         if (!retentions.isEmpty()) {
             // A gap is a block that is unchanged since the newest snapshot, which must therefore follow any erasure of
@@ -284,7 +305,7 @@ public final class SpecChanges {
                         AuditedChange.describeApply(request, layout.spec(), timeMillis, notes),
                         createOrigins(layout.withSpec(request.spec()), retentions)),
                 backupId == null ? null : removal.createErasure(removedNumbers));
-        return new CommandResult(Outcome.DONE, null, "changed", context.getProposedEpoch(), null, backupId);
+        return new CommandResult(Outcome.DONE, null, "changed" + kills, context.getProposedEpoch(), null, backupId);
     }
 
     private @Nullable List<CloneOrigin> createOrigins(Layout layout, List<DiskOrigins.Retention> retentions) {

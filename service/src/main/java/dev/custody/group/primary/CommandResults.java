@@ -55,7 +55,7 @@ public final class CommandResults {
                 + describeKilled(stops.listKilledServers(requestId));
     }
 
-    private static String describeKilled(List<String> killedNames) {
+    public static String describeKilled(List<String> killedNames) {
         return describeServers(ServerStopText.KILLED_PREFIX, killedNames);
     }
 

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from a group's custody what its managed servers should do, and tells the supervisor. */
@@ -29,6 +30,8 @@ public final class ServerControl {
 
     /** Outlasts the interval at which a removal of disks is repeated. */
     private static final long SUSPENSION_MILLIS = 15_000;
+
+    private static final long HOST_CHECK_INTERVAL_MILLIS = 5_000;
 
     private record Order(Goal goal, long epoch, List<ServerSpec> servers, String homeNode) {}
 
@@ -47,10 +50,15 @@ public final class ServerControl {
     private @Nullable Order order;
     private long sequence;
 
+    /** The first of the repeated requests that suspend servers. */
+    private String suspensionRequestId = "";
+
     /** The servers that are omitted from the plan, and so stopped, until {@link #suspensionEndMillis}. */
     private Set<String> suspendedNames = Set.of();
 
     private long suspensionEndMillis;
+    private Set<String> removedHosts = Set.of();
+    private long nextHostCheckMillis = Long.MIN_VALUE;
 
     /** The spec from which {@link #managedServers} was filtered; every tick needs the list. */
     private @Nullable GroupSpec listedSpec;
@@ -119,18 +127,25 @@ public final class ServerControl {
     }
 
     /** Stops these servers alone, in place of those of an earlier call. They start again soon unless the call is repeated. */
-    public void suspendServers(List<String> serverNames) {
+    public void suspendServers(List<String> serverNames, String requestId) {
+        if (suspendedNames.isEmpty()) {
+            suspensionRequestId = requestId;
+        }
         suspendedNames = Set.copyOf(serverNames);
         suspensionEndMillis = context.getLoop().getMonotonicMillis() + SUSPENSION_MILLIS;
-        listedSpec = null;
+    }
+
+    public void resumeServers() {
+        suspendedNames = Set.of();
     }
 
     /** A group without managed servers gets a plan too, which stops any server that a host announces. */
     public void advance(long nowMillis, boolean peerReachable) {
         if (!suspendedNames.isEmpty() && nowMillis >= suspensionEndMillis) {
-            suspendServers(List.of());
+            resumeServers();
         }
-        List<ServerSpec> servers = listManagedServers();
+        updateRemovedHosts(nowMillis);
+        List<ServerSpec> servers = listPlannedServers();
         stopRequests.removeIf(request -> request.run() != null && request.run().answerIfClosed());
         if (order != null
                 && orderedMoveIndex != context.getCommitted().getHandovers().getMoveIndex()) {
@@ -160,12 +175,15 @@ public final class ServerControl {
         }
     }
 
-    /** Lists the managed servers of an active group that are not confirmed as running, unless a command stops them. */
+    /** Lists the managed servers of an active group that are not confirmed as running, or that a command stops. */
     public List<ServerCondition> listServersNotRunning() {
-        List<ServerSpec> servers = listManagedServers();
         RegionCustody custody = context.getCommitted().getCustody();
-        if (servers.isEmpty() || !allowsServers(custody) || !stopRequests.isEmpty()) {
+        if (!hasManagedServers() || !custody.current().isActive()) {
             return List.of();
+        }
+        if (!allowsServers(custody) || !stopRequests.isEmpty()) {
+            return describeServers(
+                    (name, host) -> new ServerCondition(name, host, ServerCondition.State.PENDING, "stopping"));
         }
         if (context.getCommitted().awaitsDependencies()) {
             return describeServers((name, host) ->
@@ -173,7 +191,7 @@ public final class ServerControl {
         }
         if (order == null
                 || order.epoch() != custody.activeSinceEpoch()
-                || !order.servers().equals(servers)) {
+                || !order.servers().equals(listPlannedServers())) {
             return describeServers(ServerCondition::createUnreported);
         }
 
@@ -184,7 +202,11 @@ public final class ServerControl {
             return describeServers(
                     (name, host) -> new ServerCondition(name, host, ServerCondition.State.PENDING, "starting"));
         }
-        return supervisor.listServersNotRunning(context.getGroupId()).stream()
+        Stream<ServerCondition> suspensions = describeServers((name, host) -> new ServerCondition(
+                        name, host, ServerCondition.State.PENDING, "stopped for the removal of a disk"))
+                .stream()
+                .filter(server -> suspendedNames.contains(server.name()));
+        return Stream.concat(supervisor.listServersNotRunning(context.getGroupId()).stream(), suspensions)
                 .map(server -> server.state() == ServerCondition.State.STOPPED && !hasNewerPeer
                         ? new ServerCondition(
                                 server.name(), server.host(), ServerCondition.State.PENDING, "waiting to be started")
@@ -225,8 +247,29 @@ public final class ServerControl {
     }
 
     public String getHost(ServerSpec server, GroupState state) {
-        String region = context.getRegions().localRegion();
-        return state.getHandovers().applyHost(server, region).chooseHost(region, context.getHomeNode());
+        return applyHost(server, state.getHandovers())
+                .chooseHost(context.getRegions().localRegion(), context.getHomeNode());
+    }
+
+    private ServerSpec applyHost(ServerSpec server, Handovers handovers) {
+        String host = handovers.findHost(server.name());
+        return host == null || removedHosts.contains(host)
+                ? server
+                : server.withHost(context.getRegions().localRegion(), host);
+    }
+
+    /** A server that has moved to a node returns to the host in its spec once that node is removed from the region. */
+    private void updateRemovedHosts(long nowMillis) {
+        Set<String> movedHosts = context.getCommitted().getHandovers().listHosts();
+        if (movedHosts.isEmpty() || nowMillis < nextHostCheckMillis) {
+            return;
+        }
+        nextHostCheckMillis = nowMillis + HOST_CHECK_INTERVAL_MILLIS;
+        supervisor.listRegionHosts().forEach(host -> movedHosts.remove(host.name()));
+        if (!movedHosts.equals(removedHosts)) {
+            removedHosts = movedHosts;
+            listedSpec = null;
+        }
     }
 
     /** Calls back with null if the server is not managed, or its host supplies no logs. */
@@ -335,10 +378,21 @@ public final class ServerControl {
                 requestIds.add(request.run().attempt().requestId());
             }
         }
+        if (goal != Goal.STOPPED && !suspendedNames.isEmpty()) {
+            requestIds.add(suspensionRequestId);
+        }
         if (custody.demotion() != null) {
             requestIds.add(custody.demotion().requestId());
         }
         return goal == Goal.STOPPED && requestIds.isEmpty() && allowsServers(custody) ? null : requestIds;
+    }
+
+    private List<ServerSpec> listPlannedServers() {
+        return suspendedNames.isEmpty()
+                ? listManagedServers()
+                : listManagedServers().stream()
+                        .filter(server -> !suspendedNames.contains(server.name()))
+                        .toList();
     }
 
     @SuppressWarnings("ReferenceEquality") // Comparing two equal specs on every tick costs more than filtering again.
@@ -349,7 +403,7 @@ public final class ServerControl {
             listedHandoverIndex = handoverIndex;
             listedSpec = layout.spec();
             managedServers = applyHosts(listedSpec.servers().stream()
-                    .filter(server -> server.driver() != null && !suspendedNames.contains(server.name()))
+                    .filter(server -> server.driver() != null)
                     .toList());
         }
         return managedServers;
@@ -357,8 +411,6 @@ public final class ServerControl {
 
     private List<ServerSpec> applyHosts(List<ServerSpec> servers) {
         Handovers handovers = context.getCommitted().getHandovers();
-        return servers.stream()
-                .map(server -> handovers.applyHost(server, context.getRegions().localRegion()))
-                .toList();
+        return servers.stream().map(server -> applyHost(server, handovers)).toList();
     }
 }

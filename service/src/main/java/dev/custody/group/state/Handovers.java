@@ -11,7 +11,9 @@ import dev.custody.model.Stored;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The latest {@link Handover} of each server, and the hosts to which managed servers have moved. */
@@ -64,10 +66,14 @@ public final class Handovers {
         return null;
     }
 
-    /** Returns {@code server} with the host that it has moved to in {@code region}, which is this one. */
-    public ServerSpec applyHost(ServerSpec server, String region) {
-        String host = hosts.get(server.name());
-        return host == null ? server : server.withHost(region, host);
+    /** Returns the host that the server has moved to, or null if the one in its spec applies. */
+    public @Nullable String findHost(String serverName) {
+        return hosts.get(serverName);
+    }
+
+    /** Returns a new set of the hosts that servers have moved to. */
+    public Set<String> listHosts() {
+        return new TreeSet<>(hosts.values());
     }
 
     /** A handover's target counts as attached at the entry that fenced the source. */

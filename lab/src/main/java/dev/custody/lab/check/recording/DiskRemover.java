@@ -1,5 +1,6 @@
 package dev.custody.lab.check.recording;
 
+import dev.custody.api.model.ApplyRequest;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApplyResult;
@@ -124,7 +125,7 @@ final class DiskRemover {
                 List.of(new GroupFile.Server("server", null, null, null, null, disks)));
         return context.client
                 .getRegion(region)
-                .applyGroups(new GroupFile(List.of(definition)), false, true, true)
+                .applyGroups(new ApplyRequest(List.of(definition), null), false, true, true)
                 .results()
                 .getFirst();
     }

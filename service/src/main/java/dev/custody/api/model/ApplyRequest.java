@@ -1,0 +1,24 @@
+package dev.custody.api.model;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/groups/apply}, whose response is {@link ApplyResult}.
+ *
+ * @param groups those of a {@link GroupFile}
+ * @param confirmedRemovals by group name, the only disks that the request may remove; null if it may remove any
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record ApplyRequest(
+        @Nullable List<GroupFile.Group> groups, @Nullable Map<String, List<String>> confirmedRemovals) {
+    public boolean mayRemoveDisk(String groupName, String diskName) {
+        if (confirmedRemovals == null) {
+            return true;
+        }
+        List<String> diskNames = confirmedRemovals.get(groupName);
+        return diskNames != null && diskNames.contains(diskName);
+    }
+}
