@@ -110,16 +110,21 @@ class ReleasedDataIT {
 
     /** The link stays cut, so that the stored state is read before any transfer resumes. */
     private void restartWithData(Path archive) throws Exception {
+        replaceData(cluster, archive);
+        cluster.connectLink().cutLink();
+        cluster.getLocalCluster().startAllProcesses();
+    }
+
+    /** Leaves the nodes stopped. */
+    static void replaceData(TestCluster cluster, Path archive) throws Exception {
         LocalCluster local = cluster.getLocalCluster();
         List<LocalNode> nodes = local.readState().nodes();
         local.killNodes(nodes.stream().map(LocalNode::name).toList());
-        cluster.connectLink().cutLink();
         for (LocalNode node : nodes) {
             Files.move(node.dataDirectory(), cluster.getWorkingDirectory().resolve(node.name()));
         }
         cluster.runProgram("tar", "-xf", archive.toString(), "--no-same-owner", "-C", "..")
                 .assertSuccess();
-        local.startAllProcesses();
     }
 
     private JsonNode findBackup(String region, String group) throws IOException {
