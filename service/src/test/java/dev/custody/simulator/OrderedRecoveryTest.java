@@ -528,7 +528,8 @@ class OrderedRecoveryTest {
 
         pair.south.awaitReply(
                 OTHER,
-                new GroupRequest.ChangeServer("main", ServerAction.RESTART, idleHost, "move", Long.MAX_VALUE, false, null, false));
+                new GroupRequest.ChangeServer(
+                        "main", ServerAction.RESTART, idleHost, "move", Long.MAX_VALUE, false, null, false));
         pair.scheduler.runFor(Duration.ofMinutes(1));
 
         assertThat(hostsByRegion.get("south").values().stream().flatMap(host -> host.commands.hookRuns.stream()))

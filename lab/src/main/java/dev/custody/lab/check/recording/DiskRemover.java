@@ -1,8 +1,8 @@
 package dev.custody.lab.check.recording;
 
-import dev.custody.api.model.ApplyRequest;
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.api.model.ApplyRequest;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupFile;
