@@ -33,6 +33,7 @@ import dev.custody.model.Stall;
 import dev.custody.replication.GroupRecovery;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -207,6 +208,7 @@ final class RegionRoutes {
                 groups.size(),
                 groups.size() - statuses.size(),
                 nodeList.missingReplicas(),
+                groupDamagedReplicas(statuses),
                 listAwaitedNodes(groups, nodeList),
                 nodeList.nodes().stream()
                         .filter(NodeList.NodeView::failingDisk)
@@ -226,6 +228,15 @@ final class RegionRoutes {
                 estimateSeeding(statuses),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::state)),
                 Counts.countByName(statuses.stream().map(GroupReply.Status::protection)));
+    }
+
+    private static Map<String, List<String>> groupDamagedReplicas(Collection<GroupReply.Status> statuses) {
+        Map<String, List<String>> groupNamesByNode = new TreeMap<>();
+        statuses.forEach(status -> status.damagedReplicas()
+                .forEach(node -> groupNamesByNode
+                        .computeIfAbsent(node, _ -> new ArrayList<>())
+                        .add(status.name())));
+        return groupNamesByNode;
     }
 
     private Map<String, List<String>> groupNodesByVersion() {

@@ -56,6 +56,7 @@ record GroupDescriber(
         DeltaBacklog backlog = mirror.getSender().describeBacklog(0);
         return new GroupReply.Status(
                 context.getGroupName(),
+                context.getLog().listDamagedNodes(),
                 context.getLog().getTerm(),
                 spec == null ? null : spec.priority(),
                 spec == null ? Map.of() : spec.labels(),

@@ -55,7 +55,7 @@ final class BlockRepairer {
         BlockRepair.@Nullable Request request;
         long nextAttemptTick;
         int attemptCount;
-        boolean hasDamagedChecksum;
+        boolean needsRangeCopy;
 
         Repair(CorruptDataException cause, BlockRepair blocks) {
             this.cause = cause;
@@ -73,6 +73,9 @@ final class BlockRepairer {
 
     private final LostBlocks lostBlocks = new LostBlocks();
     private final Set<PendingReply> pendingReplies = new HashSet<>();
+
+    /** The blocks whose repair has failed since the copy was last undamaged. */
+    private final Set<Long> abandonedAddresses = new HashSet<>();
 
     private long nextRecheckTick;
 
@@ -92,20 +95,17 @@ final class BlockRepairer {
             recheckLostBlocks(range, cause);
             return false;
         }
-        // A replica that awaits the repair of a range may be the only source, and must learn which blocks are lost.
-        if (range == null
-                || replica.getCopy().listDamagedRanges() == null
-                || (repairs.size() >= MAX_RANGE_COUNT && !repairs.containsKey(range))) {
-            requestRebuild(cause);
+        // A marked replica repairs blocks too: it may be the only source, and must learn which blocks are lost.
+        if (range == null || (repairs.size() >= MAX_RANGE_COUNT && !repairs.containsKey(range))) {
+            replica.getCopy().markDamaged(cause);
             return false;
         }
         addRepair(range, cause);
         // A read that outlasts its layer never names one in which the block is known to be lost.
         boolean isProbablyLost =
                 !getStore().containsLayer(range.layerId()) && lostBlocks.containsAddress(range.startAddress());
-        return !isProbablyLost
-                && !replica.getCopy().isDamaged()
-                && !listLivePeers().isEmpty();
+        boolean needsImage = replica.getCopy().isDamaged() && abandonedAddresses.contains(range.startAddress());
+        return !isProbablyLost && !needsImage && !listLivePeers().isEmpty();
     }
 
     /** Returns whether every current peer has answered that it cannot supply the first block of {@code range}. */
@@ -119,7 +119,7 @@ final class BlockRepairer {
     }
 
     boolean isIdle() {
-        return repairs.isEmpty();
+        return repairs.isEmpty() && lostBlocks.isEmpty();
     }
 
     void reconcileState() {
@@ -170,7 +170,7 @@ final class BlockRepairer {
         repair.refusingPeers.add(sender);
         if (!repair.mismatchingPeers.isEmpty() && coversOtherReplicas(repair.refusingPeers)) {
             // No replica has a block that matches the local checksum.
-            repair.hasDamagedChecksum = true;
+            repair.needsRangeCopy = true;
         } else if (repair.refusingPeers.containsAll(listCurrentPeers())
                 && lostBlocks.addFirstBlock(range, repair.refusingPeers)) {
             repair.blocks.skipBlock(range.startAddress());
@@ -254,8 +254,8 @@ final class BlockRepairer {
         if (repair.request == null) {
             repair.blocks.close();
             repairs.values().remove(repair);
-        } else if (repair.hasDamagedChecksum) {
-            requestRebuild(repair.cause);
+        } else if (repair.needsRangeCopy) {
+            abandonRepair(repair);
         } else if (!startWrite(repair) && context.getTickCount() >= repair.nextAttemptTick) {
             sendRequest(repair, repair.request);
         }
@@ -275,7 +275,7 @@ final class BlockRepairer {
         repair.nextAttemptTick = 0;
         repair.refusingPeers.clear();
         repair.mismatchingPeers.clear();
-        repair.hasDamagedChecksum = false;
+        repair.needsRangeCopy = false;
         repair.replies.clear();
     }
 
@@ -286,7 +286,7 @@ final class BlockRepairer {
         }
         // A mismatching peer may have wrong data, and could become the source of the rebuild.
         if (repair.mismatchingPeers.isEmpty() && repair.attemptCount++ == MAX_ATTEMPT_COUNT) {
-            requestRebuild(repair.cause);
+            abandonRepair(repair);
             return;
         }
         repair.nextAttemptTick = context.getTickCount() + RETRY_TICKS;
@@ -321,8 +321,9 @@ final class BlockRepairer {
             LOG.info(
                     "group={}: repaired {} from node={}", replica.getPlacement().groupName(), prefix, sender.name());
             lostBlocks.removeRange(prefix, getStore()::containsLayer);
-        } else if (outcome == BlockRepair.Outcome.CHECKSUM_DAMAGED && isCurrent) {
-            repair.hasDamagedChecksum = true;
+        } else if ((outcome == BlockRepair.Outcome.CHECKSUM_DAMAGED || outcome == BlockRepair.Outcome.UNWRITABLE)
+                && isCurrent) {
+            repair.needsRangeCopy = true;
         } else if (outcome == BlockRepair.Outcome.MISMATCHED && isCurrent) {
             repair.mismatchingPeers.add(sender);
             recordRefusal(repair, sender, range);
@@ -344,13 +345,14 @@ final class BlockRepairer {
         return members.isEmpty() ? peers : members;
     }
 
-    private void requestRebuild(CorruptDataException cause) {
-        replica.getCopy().markDamaged(cause);
-        for (Repair repair : repairs.values()) {
-            replica.getCopy().markDamaged(repair.cause);
-            repair.blocks.close();
+    private void abandonRepair(Repair repair) {
+        if (!replica.getCopy().isDamaged()) {
+            abandonedAddresses.clear();
         }
-        repairs.clear();
+        repair.cause.listLocations().forEach(location -> abandonedAddresses.add(location.address()));
+        replica.getCopy().markDamaged(repair.cause);
+        repair.blocks.close();
+        repairs.values().remove(repair);
     }
 
     private GroupStore getStore() {

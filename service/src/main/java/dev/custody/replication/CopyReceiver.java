@@ -6,6 +6,7 @@ import dev.custody.replication.ReplicationMessage.CopyChunk;
 import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.replication.ReplicationMessage.CopyProbe;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CopyStaging;
 import dev.custody.storage.ReplicaChunk;
@@ -113,7 +114,9 @@ final class CopyReceiver {
     }
 
     boolean isAbandoned() {
-        return failed || context.getTickCount() - lastMessageTick > IDLE_TIMEOUT_TICKS;
+        return failed
+                || (replicaImport != null && replicaImport.isClosed())
+                || context.getTickCount() - lastMessageTick > IDLE_TIMEOUT_TICKS;
     }
 
     void close() {
@@ -134,7 +137,7 @@ final class CopyReceiver {
                 && !failed
                 && (copy.getAppliedIndex() >= commitIndex || copy.listDamagedRanges() == null)
                 && staging.prepareImport()) {
-            bases = staging.listBases(copy.listDamagedRanges());
+            bases = staging.listBases(listRequestedRanges());
             long availableBytes = context.store().getAvailableBytes();
             isAccepted = context.store()
                     .getSpaceLedger()
@@ -145,6 +148,12 @@ final class CopyReceiver {
         if (isAccepted) {
             sendProgress(0);
         }
+    }
+
+    /** Returns null if the whole copy must be replaced. */
+    private @Nullable List<AddressRange> listRequestedRanges() {
+        List<AddressRange> ranges = copy.listDamagedRanges();
+        return ranges == null ? null : AddressRange.subtractRanges(ranges, offer.damagedRanges());
     }
 
     private void releaseSpace(long byteCount) {

@@ -146,7 +146,8 @@ final class CopySender {
                 plan.sessionId(),
                 plan.byteCount(),
                 getPriority().replicaCount(),
-                primary.getCopy().getStore().getChanges().listTermEnds());
+                primary.getCopy().getStore().getChanges().listTermEnds(),
+                primary.getCopy().listKnownRanges());
     }
 
     private void startExport() {

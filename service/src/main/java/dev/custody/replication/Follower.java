@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the local log equal to that of one term's primary, and applies the entries that are committed. */
 final class Follower implements Role {
+    /** How long a follower reports the end of its damage, because any one acknowledgement may be lost. */
+    private static final int REPAIR_REPORT_TICKS = 20;
+
     private final ReplicationContext context;
     private final Replica replica;
     private final LocalCopy copy;
@@ -42,6 +45,7 @@ final class Follower implements Role {
     private long confirmationRound;
     private int ackedPlacementVersion;
     private long damageAckTick;
+    private long damageReportEndTick;
     private @Nullable CopyReceiver copyReceiver;
 
     Follower(ReplicationContext context, Replica replica, NodeId primaryNode, long sessionId, long matchIndex) {
@@ -113,7 +117,14 @@ final class Follower implements Role {
         boolean awaitsAdmission =
                 ackedPlacementVersion != replica.getPlacement().version()
                         && !replica.getPlacement().inSync().contains(context.localNode());
-        boolean awaitsRepair = copy.isDamaged() && copyReceiver == null && damageAckTick != context.getTickCount();
+        if (copy.isDamaged()) {
+            damageReportEndTick = context.getTickCount() + REPAIR_REPORT_TICKS;
+        }
+        boolean awaitsRepair = reportsDamage() && copyReceiver == null && damageAckTick != context.getTickCount();
+        if (awaitsRepair && !copy.isDamaged()) {
+            // An entry may have been unreadable.
+            applyTask.scheduleRun();
+        }
         if (awaitsAdmission) {
             // A member that has left the in-sync set may get no further entries, and may need the space to return.
             payloads.discardAllPayloads();
@@ -126,7 +137,11 @@ final class Follower implements Role {
 
     @Override
     public boolean isIdle() {
-        return copyReceiver == null && payloads.isEmpty();
+        return copyReceiver == null && payloads.isEmpty() && !reportsDamage();
+    }
+
+    private boolean reportsDamage() {
+        return context.getTickCount() < damageReportEndTick;
     }
 
     boolean isReceivingImage() {
@@ -241,7 +256,8 @@ final class Follower implements Role {
                 diverged,
                 copy.isDamaged(),
                 copy.getStore().getStaging().getStagedBytes(),
-                copy.countDamagedBlocks());
+                copy.countDamagedBlocks(),
+                copy.listKnownRanges());
         context.outbox().send(primaryNode, rejection);
     }
 
@@ -265,7 +281,8 @@ final class Follower implements Role {
                 ackedPlacementVersion,
                 copy.isDamaged(),
                 matchIndex,
-                copy.countDamagedBlocks());
+                copy.countDamagedBlocks(),
+                copy.listKnownRanges());
         context.outbox().send(primaryNode, ack);
     }
 

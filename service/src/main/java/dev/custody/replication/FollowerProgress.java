@@ -10,8 +10,10 @@ import dev.custody.replication.ReplicationMessage.DiscardCopy;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.PayloadAck;
 import dev.custody.replication.ReplicationMessage.RejectSession;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.GroupStore;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,12 @@ final class FollowerProgress {
 
     /** A shorter wait for space, as until the next checkpoint, is no reason to choose another node. */
     private static final int REPORT_DELAY_TICKS = 40;
+
+    /** The pause after a damaged primary has failed to send ranges. */
+    private static final int RANGE_RETRY_TICKS = 40;
+
+    /** For this long, a follower whose damage is unknown counts as a source of every range. */
+    private static final int FIRST_REPLY_TICKS = 8;
 
     private static final long NOT_WAITING = -1;
 
@@ -49,6 +57,16 @@ final class FollowerProgress {
     private long hintIndex;
     private long stagedBytes;
     private long damagedBlockCount;
+
+    /** Empty unless the follower's damage is known to be limited to ranges. */
+    private List<AddressRange> damagedRanges = List.of();
+
+    private boolean hasReportedDamageInSession;
+
+    /** Whether a damaged primary is replacing those of the follower's damaged ranges that it has intact. */
+    private boolean isReceivingRanges;
+
+    private long nextRangeCopyTick;
 
     /** Changes replace the log only while each round halves it. After that the {@link #pacer} ensures the end. */
     private long maxAvoidedLogBytes = Long.MAX_VALUE;
@@ -100,7 +118,51 @@ final class FollowerProgress {
 
     /** A damaged follower is still better than none while the primary's own copy is damaged too. */
     boolean needsCopy() {
-        return beyondLogRepair || (damaged && !primary.getCopy().isDamaged());
+        return beyondLogRepair || (damaged && !primary.getCopy().isDamaged()) || isReceivingRanges();
+    }
+
+    boolean isReceivingRanges() {
+        return isReceivingRanges && hasRepairableRanges();
+    }
+
+    /** Starts a copy of the damaged ranges that the damaged primary has intact, and returns whether there are any. */
+    boolean tryStartRangeCopy() {
+        isReceivingRanges = context.getTickCount() >= nextRangeCopyTick && hasRepairableRanges();
+        // An earlier copy may have found the changes untracked. Those since the member leaves the set are tracked.
+        isReplicaUnusable &= !isReceivingRanges;
+        return isReceivingRanges;
+    }
+
+    /** Returns whether a follower with damaged ranges can catch up from the damaged primary's log, and supply its other ranges. */
+    boolean mayRejoinAsSource() {
+        return isFirstReplyDue() || (!damagedRanges.isEmpty() && !needsCopy() && nextDiscardTick == NOT_WAITING);
+    }
+
+    private boolean isFirstReplyDue() {
+        return !replied && getAgeTicks() < FIRST_REPLY_TICKS;
+    }
+
+    /** Returns whether the primary has all of this follower's damage, and more. */
+    boolean hasLessDamageThanPrimary() {
+        List<AddressRange> primaryRanges = primary.getCopy().listDamagedRanges();
+        return !damagedRanges.isEmpty()
+                && (primaryRanges == null || (!hasRepairableRanges() && !primaryRanges.equals(damagedRanges)));
+    }
+
+    /** Returns whether the follower is marked only in other ranges than {@code ranges}, and can become a member. */
+    boolean hasIntactRanges(List<AddressRange> ranges) {
+        return (replied || isFirstReplyDue())
+                && !beyondLogRepair
+                && (logSender == null || !logSender.hasFailed())
+                && nextDiscardTick == NOT_WAITING
+                && (!damaged || !damagedRanges.isEmpty())
+                && AddressRange.subtractRanges(ranges, damagedRanges).equals(ranges);
+    }
+
+    private boolean hasRepairableRanges() {
+        List<AddressRange> primaryRanges = primary.getCopy().listKnownRanges();
+        return !primaryRanges.isEmpty()
+                && !AddressRange.subtractRanges(damagedRanges, primaryRanges).isEmpty();
     }
 
     /** Returns whether the follower needs entries or blocks that the primary cannot read. */
@@ -158,8 +220,15 @@ final class FollowerProgress {
         if (message instanceof RejectSession rejection) {
             handleRejection(rejection);
         } else if (message instanceof AppendAck ack && logSender != null) {
-            damaged |= ack.damaged();
-            damagedBlockCount = ack.damaged() ? ack.damagedBlockCount() : damagedBlockCount;
+            if (hasReportedDamageInSession && !ack.damaged()) {
+                // Only a new session tells the end of the damage from a delayed acknowledgement.
+                startLogSession(log.getLastIndex());
+                return;
+            }
+            hasReportedDamageInSession = ack.damaged();
+            damaged = ack.damaged();
+            damagedBlockCount = ack.damagedBlockCount();
+            damagedRanges = ack.damagedRanges();
             long previousIndex = getMatchIndex();
             logSender.recordAck(ack);
             if (previousIndex > 0 && !primary.isRequired(node)) {
@@ -188,6 +257,7 @@ final class FollowerProgress {
         if (copySender == null
                 && !primary.isRequired(node)
                 && context.getAvailableBytes(node) < computeRequiredBytes(needsCopy())) {
+            isReceivingRanges = false;
             waitForSpace();
             return;
         }
@@ -195,7 +265,15 @@ final class FollowerProgress {
         if (isNearlyCaughtUp()) {
             releaseFinishedCopy();
         }
-        if (copySender != null) {
+        if (isReceivingRanges && hasRangeCopyFailed()) {
+            // A damaged primary cannot send a full image instead, so the follower rejoins as it is.
+            isReceivingRanges = false;
+            nextRangeCopyTick = context.getTickCount() + RANGE_RETRY_TICKS;
+            startLogSession(log.getLastIndex());
+        } else if (copySender != null && mayRejoinAsSource()) {
+            // The primary has turned out to be damaged since it started the copy.
+            startLogSession(log.getLastIndex());
+        } else if (copySender != null) {
             isReplicaUnusable |= copySender.isCancelled();
             if (copySender.isRetryDue() || copySender.isCancelled()) {
                 startLogSession(log.getLastIndex());
@@ -205,7 +283,9 @@ final class FollowerProgress {
         } else if (needsCopy() && !primary.isRequired(node)) {
             // A copy discards the follower's log, so the placement must first stop vouching for it.
             startCopy();
-        } else if (logSender == null || logSender.isBehindRetainedLog()) {
+        } else if (logSender == null
+                || logSender.isBehindRetainedLog()
+                || (logSender.hasFailed() && !primary.getCopy().isDamaged())) {
             startLogSession(log.getLastIndex());
         } else if (!tryReplaceLogWithChanges()) {
             logSender.probeIfIdle();
@@ -219,6 +299,12 @@ final class FollowerProgress {
     void close() {
         endSession();
         releaseFinishedCopy();
+    }
+
+    private boolean hasRangeCopyFailed() {
+        return copySender == null
+                ? !primary.isRequired(node) && !canSendChanges()
+                : copySender.hasFailed() || copySender.isCancelled();
     }
 
     private void releaseFinishedCopy() {
@@ -247,6 +333,8 @@ final class FollowerProgress {
         }
         damaged = rejection.damaged();
         damagedBlockCount = rejection.damagedBlockCount();
+        damagedRanges = rejection.damagedRanges();
+        isReceivingRanges = false;
         hintIndex = rejection.hintIndex();
         stagedBytes = rejection.stagedBytes();
         isReplicaUnusable =
@@ -261,6 +349,7 @@ final class FollowerProgress {
 
     private void startLogSession(long previousIndex) {
         endSession();
+        hasReportedDamageInSession = false;
         sessionId = primary.createSessionId();
         logSender = new LogSender(context, primary, node, sessionId, previousIndex);
     }

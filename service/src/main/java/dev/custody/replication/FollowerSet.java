@@ -4,10 +4,13 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.RepairProgress;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import dev.custody.storage.AddressRange;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -24,6 +27,9 @@ final class FollowerSet {
     /** Limits the rate of new terms while every comparison elects a damaged copy. */
     private static final int ABDICATION_DELAY_TICKS = 20;
 
+    /** How long a damaged primary delays its handover for a damaged replica that is rejoining. */
+    private static final int REJOIN_TIMEOUT_TICKS = 40;
+
     /** How long the preferred primary must have been running before the role returns to it. */
     static final int PREFERRED_PRIMARY_DELAY_TICKS = 120;
 
@@ -39,6 +45,10 @@ final class FollowerSet {
     private List<NodeId> requiredMembers = List.of();
     private List<String> requestedSuccessorNames = List.of();
     private int observedVersion = -1;
+    private long rejoinDeadlineTick = Long.MAX_VALUE;
+
+    /** The nodes whose rebuild this term has logged, and that are not yet known to be damaged. */
+    private final Set<String> pendingRebuildNames = new HashSet<>();
 
     FollowerSet(ReplicationContext context, Replica replica, Primary primary) {
         this.context = context;
@@ -58,6 +68,31 @@ final class FollowerSet {
 
     boolean hasUndamagedMember() {
         return !listSuccessors().isEmpty();
+    }
+
+    /** Returns whether another replica is expected to supply {@code ranges}, which are none for damage without a limit. */
+    boolean hasSourceOf(List<AddressRange> ranges) {
+        return hasUndamagedMember()
+                || (!ranges.isEmpty()
+                        && followers.values().stream().anyMatch(follower -> follower.hasIntactRanges(ranges)));
+    }
+
+    /** See {@link ReplicatedLog#recordRebuildRequest}. */
+    void recordRebuildRequest(List<String> nodeNames) {
+        pendingRebuildNames.addAll(nodeNames);
+    }
+
+    boolean hasPendingRebuild(String nodeName) {
+        return pendingRebuildNames.contains(nodeName);
+    }
+
+    /** Lists the running replicas that are marked as damaged, this one included. */
+    List<String> listDamagedNodes() {
+        List<String> nodeNames = new ArrayList<>(Placements.listNames(listFollowers(FollowerProgress::isDamaged)));
+        if (primary.getCopy().isDamaged()) {
+            nodeNames.add(context.localNode().name());
+        }
+        return nodeNames.stream().sorted().toList();
     }
 
     /** Returns whether every in-sync member, this one included, is known to have a damaged or an empty copy. */
@@ -175,6 +210,9 @@ final class FollowerSet {
             return false;
         }
         follower.receive(message);
+        if (follower.isDamaged() || follower.needsCopy()) {
+            pendingRebuildNames.remove(sender.name());
+        }
         return !isRequired(sender);
     }
 
@@ -193,6 +231,13 @@ final class FollowerSet {
             updateRequiredMembers();
         }
         updateFollowers(placement);
+        if (!primary.getCopy().isDamaged()
+                || followers.values().stream().anyMatch(FollowerProgress::isReceivingRanges)) {
+            rejoinDeadlineTick = Long.MAX_VALUE;
+        } else {
+            rejoinDeadlineTick = Math.min(rejoinDeadlineTick, context.getTickCount() + REJOIN_TIMEOUT_TICKS);
+        }
+        planRangeCopy();
         followers.values().forEach(FollowerProgress::reconcileState);
         updateShortage();
         if (replica.getPendingProposal() == null) {
@@ -239,6 +284,30 @@ final class FollowerSet {
             }
         }
         return byteCount;
+    }
+
+    /** A damaged primary repairs one member at a time, so that the group can write meanwhile. */
+    private void planRangeCopy() {
+        if (primary.getCopy().isDamaged()
+                && primary.isServing()
+                && !awaitsRejoiningSource()
+                && !replica.getHoleVerifier().isPending()
+                && followers.values().stream().noneMatch(FollowerProgress::isReceivingRanges)) {
+            for (FollowerProgress follower : followers.values()) {
+                if (isRequired(follower.getNode()) && follower.tryStartRangeCopy()) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /** An image discards its receiver's log. After two of them, a replica outside the set could never catch up. */
+    private boolean awaitsRejoiningSource() {
+        return primary.getCopy().isDamaged()
+                && context.getTickCount() < rejoinDeadlineTick
+                && followers.values().stream()
+                        .anyMatch(follower -> follower.mayRejoinAsSource()
+                                && !replica.getPlacement().inSync().contains(follower.getNode()));
     }
 
     private void updateShortage() {
@@ -414,10 +483,12 @@ final class FollowerSet {
         if (!mustHandOver && !isFull && isPreferred && requestedSuccessorNames.isEmpty()) {
             return null;
         }
-        List<NodeId> successors = listSuccessors().stream()
-                .filter(member -> !context.detector().isStopping(member) && !isExcluded(member))
-                .toList();
-        if (successors.isEmpty()) {
+        List<NodeId> successors = (hasUndamagedMember() ? listSuccessors() : listLessDamagedMembers())
+                .stream()
+                        .filter(member -> !context.detector().isStopping(member) && !isExcluded(member))
+                        .toList();
+        if (successors.isEmpty()
+                || (awaitsRejoiningSource() && !context.detector().isLocalNodeStopping())) {
             return null;
         }
         NodeId successor = successors.getFirst();
@@ -466,6 +537,14 @@ final class FollowerSet {
                 .stream()
                 .sorted(Placements.orderByPreference(placement))
                 .toList();
+    }
+
+    /** Such a member can supply ranges that this replica lacks, and lacks none that this one could supply. */
+    private List<NodeId> listLessDamagedMembers() {
+        return listFollowers(follower -> primary.getCopy().isDamaged()
+                && replica.getPlacement().inSync().contains(follower.getNode())
+                && !follower.needsCopy()
+                && follower.hasLessDamageThanPrimary());
     }
 
     private List<NodeId> listFollowers(Predicate<FollowerProgress> filter) {

@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.model.Cbor;
 import dev.custody.model.LogPosition;
@@ -12,6 +13,7 @@ import dev.custody.storage.GroupStore;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
+import dev.custody.storage.UnreadableSectorException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -31,7 +33,8 @@ final class LocalCopy {
      *
      * @param complete false from a wipe or the installation of a full copy until the replica has caught up
      * @param kept a placement has named this copy as kept, which a region recovery could forget
-     * @param damagedRanges all the known damage, or null if there is none or it needs a full copy
+     * @param damagedRanges all the known damage; null if there is none or it needs a full copy; empty if it needs a full copy
+     *     unless reading the whole copy shows less
      * @param lineage null below feature level 2, and until the copy has joined a history
      */
     record DurableState(
@@ -50,6 +53,7 @@ final class LocalCopy {
     private final WriteRateMeter writeRateMeter = new WriteRateMeter();
     private DurableState state;
     private long retainedIndex = -1;
+    private long unlimitedDamageCount;
 
     /** Not null during a background read of the next entries to apply. */
     private @Nullable Runnable onLoaded;
@@ -105,7 +109,7 @@ final class LocalCopy {
     }
 
     boolean isComplete() {
-        return state.complete();
+        return state.complete() && !getLog().mayLackEntries();
     }
 
     boolean isDamaged() {
@@ -115,7 +119,25 @@ final class LocalCopy {
     /** Returns null if no part of the copy can be reused. */
     @Nullable
     List<AddressRange> listDamagedRanges() {
-        return state.damaged() ? state.damagedRanges() : List.of();
+        if (!state.damaged()) {
+            return List.of();
+        }
+        return needsFullVerification() ? null : state.damagedRanges();
+    }
+
+    /** Lists the ranges to which the damage is limited; none if there is no damage or no such limit. */
+    List<AddressRange> listKnownRanges() {
+        return requireNonNullElse(state.damagedRanges(), List.of());
+    }
+
+    /** Returns whether the whole copy counts as damaged, for causes that may have been temporary. */
+    boolean needsFullVerification() {
+        return List.of().equals(state.damagedRanges());
+    }
+
+    /** Counts the calls of {@link #markDamaged} whose cause has no ranges. */
+    long getUnlimitedDamageCount() {
+        return unlimitedDamageCount;
     }
 
     /** Returns 0 unless the damage is limited to ranges. */
@@ -158,13 +180,18 @@ final class LocalCopy {
     }
 
     void markComplete() {
+        getLog().confirmEnd();
         saveState(new DurableState(
                 state.term(), true, state.damaged(), state.kept(), state.damagedRanges(), state.lineage()));
     }
 
     void markDamaged(CorruptDataException cause) {
+        // Reading the copy again says nothing about an operator's request, or about a missing file.
+        boolean isPermanent = cause.listRanges().isEmpty() && !(cause instanceof UnreadableSectorException);
+        unlimitedDamageCount += cause.listRanges().isEmpty() ? 1 : 0;
         List<AddressRange> knownRanges = listDamagedRanges();
         if (knownRanges == null) {
+            saveDamage(true, isPermanent ? null : state.damagedRanges());
             return;
         }
         List<AddressRange> ranges = AddressRange.mergeRanges(knownRanges, cause.listRanges());
@@ -178,8 +205,24 @@ final class LocalCopy {
                     cause.getMessage());
             damageListener.run();
         }
-        saveState(new DurableState(
-                state.term(), state.complete(), true, state.kept(), needsFullCopy ? null : ranges, state.lineage()));
+        saveDamage(true, isPermanent ? null : needsFullCopy ? List.of() : ranges);
+    }
+
+    /** Ends the marks of {@code intactRanges}, which have been read correctly in all layers. */
+    void unmarkRanges(List<AddressRange> intactRanges) {
+        if (!listKnownRanges().isEmpty()) {
+            limitDamage(AddressRange.subtractRanges(listKnownRanges(), intactRanges));
+        }
+    }
+
+    /** Records that the log and all other addresses are intact. */
+    void limitDamage(List<AddressRange> ranges) {
+        if (ranges.isEmpty()) {
+            LOG.info("groupId={}: the local replica reads correctly again", groupId);
+            saveDamage(false, null);
+        } else if (ranges.size() <= MAX_DAMAGED_RANGE_COUNT) {
+            saveDamage(true, ranges);
+        }
     }
 
     /** Sets whether checkpoints keep the applied entries, for a replica that is absent or catching up. */
@@ -236,11 +279,11 @@ final class LocalCopy {
         List<AddressRange> knownRanges = isExtended ? listDamagedRanges() : List.of();
         List<AddressRange> ranges = knownRanges == null || replicaImport.hasUnreadableRanges()
                 ? null
-                : omitContainedRanges(knownRanges, replicaImport.listReplacedRanges());
+                : AddressRange.subtractRanges(knownRanges, replicaImport.listReplacedRanges());
         boolean isDamaged = ranges == null || !ranges.isEmpty();
         GroupStore installed = replicaImport.install(CODEC.encode(new DurableState(
                 state.term(),
-                isExtended && state.complete(),
+                isExtended && isComplete(),
                 isDamaged,
                 false,
                 isDamaged ? ranges : null,
@@ -282,6 +325,10 @@ final class LocalCopy {
         return ranges.stream()
                 .filter(range -> containers.stream().noneMatch(container -> container.containsRange(range)))
                 .toList();
+    }
+
+    private void saveDamage(boolean damaged, @Nullable List<AddressRange> ranges) {
+        saveState(new DurableState(state.term(), state.complete(), damaged, state.kept(), ranges, state.lineage()));
     }
 
     private void saveState(DurableState newState) {

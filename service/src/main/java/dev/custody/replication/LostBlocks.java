@@ -1,6 +1,7 @@
 package dev.custody.replication;
 
 import dev.custody.model.NodeId;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,6 +53,22 @@ final class LostBlocks {
     /** Ignores the layer, which may have been merged into another since. */
     boolean containsAddress(long address) {
         return lossesByAddress.containsKey(address);
+    }
+
+    boolean isEmpty() {
+        return lossesByAddress.isEmpty();
+    }
+
+    List<AddressRange> listRanges() {
+        return AddressRange.mergeRanges(
+                lossesByAddress.keySet().stream()
+                        .map(address -> new AddressRange(address, address + 1))
+                        .toList(),
+                List.of());
+    }
+
+    void removeAddresses(AddressRange range) {
+        lossesByAddress.subMap(range.startAddress(), range.endAddress()).clear();
     }
 
     /** Also removes the losses of layers that {@code isCurrentLayer} rejects, which may be of the same blocks. */

@@ -133,7 +133,18 @@ final class Primary implements Role, ReplicatedLog {
         if (!copy.isDamaged()) {
             nodeNames.add(context.localNode().name());
         }
+        nodeNames.removeIf(followers::hasPendingRebuild);
         return nodeNames;
+    }
+
+    @Override
+    public void recordRebuildRequest(List<String> nodeNames) {
+        followers.recordRebuildRequest(nodeNames);
+    }
+
+    @Override
+    public List<String> listDamagedNodes() {
+        return followers.listDamagedNodes();
     }
 
     @Override
@@ -178,7 +189,8 @@ final class Primary implements Role, ReplicatedLog {
     public boolean reportDamage(CorruptDataException cause) {
         return closed
                 || replica.getRepairer().startRepair(cause)
-                || (copy.isDamaged() && followers.hasUndamagedMember());
+                || (copy.isDamaged()
+                        && followers.hasSourceOf(cause.getDamagedBlocks() == null ? cause.listRanges() : List.of()));
     }
 
     @Override

@@ -26,6 +26,8 @@ final class Replica {
     private final BlockRepairer repairer;
     private final CopyGuard guard;
     private final HoleVerifier holeVerifier;
+    private final DamageVerifier damageVerifier;
+    private boolean closed;
     private LocalCopy copy;
     private Placement placement;
     private @Nullable Placement pendingProposal;
@@ -45,6 +47,7 @@ final class Replica {
         repairer = new BlockRepairer(context, this);
         guard = new CopyGuard(context, this);
         holeVerifier = new HoleVerifier(context, this, reconcileTask::scheduleRun);
+        damageVerifier = new DamageVerifier(context, this);
     }
 
     UUID getGroupId() {
@@ -157,6 +160,7 @@ final class Replica {
         }
         repairer.reconcileState();
         holeVerifier.reconcileState();
+        damageVerifier.reconcileState();
         if (role != null) {
             role.reconcileState();
         }
@@ -244,7 +248,12 @@ final class Replica {
         }
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     void close() {
+        closed = true;
         context.unsettledReplicas().remove(this);
         context.handovers().removeReplica(this);
         reconcileTask.close();

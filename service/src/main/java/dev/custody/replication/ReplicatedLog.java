@@ -50,8 +50,14 @@ public interface ReplicatedLog {
     /** Lists the live, undamaged in-sync followers, which can take the primary role. */
     List<String> listSuccessorNodes();
 
-    /** Lists those followers, and this node unless its replica is damaged. */
+    /** Lists those followers, and this node unless its replica is damaged. It omits the nodes whose rebuild is requested. */
     List<String> listIntactNodes();
+
+    /** Records that an entry will mark the replicas of {@code nodeNames} as damaged once they have applied it. */
+    void recordRebuildRequest(List<String> nodeNames);
+
+    /** Lists the nodes whose running replicas are marked as damaged. */
+    List<String> listDamagedNodes();
 
     /** Lists the repairs of the running replicas that are not in sync. */
     List<RepairProgress> listRepairs();

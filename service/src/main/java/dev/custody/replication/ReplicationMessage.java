@@ -8,6 +8,7 @@ import dev.custody.model.NodeId;
 import dev.custody.model.Wire;
 import dev.custody.runtime.flow.Flow;
 import dev.custody.runtime.flow.TrafficClass;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.HoleCheck;
@@ -392,6 +393,7 @@ public sealed interface ReplicationMessage extends Message {
      * @param placementVersion the follower deletes its copy only on the evidence of a later version
      * @param receivedIndex like {@code matchIndex}, but not yet durable. It only returns credit.
      * @param damagedBlockCount the length of the ranges to which the damage is limited, or else 0
+     * @param damagedRanges those ranges, which 0.4.0 does not send
      */
     @Wire(25)
     record AppendAck(
@@ -404,7 +406,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(7) int placementVersion,
             @Wire(8) boolean damaged,
             @Wire(9) long receivedIndex,
-            @Wire(15) long damagedBlockCount)
+            @Wire(15) long damagedBlockCount,
+            @Wire(20) List<AddressRange> damagedRanges)
             implements FollowerMessage {}
 
     /**
@@ -424,7 +427,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(6) boolean diverged,
             @Wire(7) boolean damaged,
             @Wire(8) long stagedBytes,
-            @Wire(15) long damagedBlockCount)
+            @Wire(15) long damagedBlockCount,
+            @Wire(20) List<AddressRange> damagedRanges)
             implements FollowerMessage {}
 
     /**
@@ -433,6 +437,7 @@ public sealed interface ReplicationMessage extends Message {
      * @param byteCount an estimate of those blocks
      * @param replicaCount see {@link CopyPriority}
      * @param termEnds the primary's last applied entry of each recent term
+     * @param damagedRanges those of the primary, which the follower does not request
      */
     @Wire(27)
     record CopyOffer(
@@ -441,7 +446,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(3) long sessionId,
             @Wire(4) long byteCount,
             @Wire(5) int replicaCount,
-            @Wire(6) List<LogPosition> termEnds)
+            @Wire(6) List<LogPosition> termEnds,
+            @Wire(20) List<AddressRange> damagedRanges)
             implements PrimaryMessage {}
 
     /** A session of one message: the follower discards its outdated copy if it then has {@code requiredBytes}. */

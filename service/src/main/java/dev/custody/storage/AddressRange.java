@@ -27,6 +27,26 @@ public record AddressRange(
         return List.copyOf(merged);
     }
 
+    /** Returns the parts of {@code ranges} outside {@code removedRanges}. Both are sorted, and so is the result. */
+    public static List<AddressRange> subtractRanges(List<AddressRange> ranges, List<AddressRange> removedRanges) {
+        List<AddressRange> parts = new ArrayList<>();
+        for (AddressRange range : ranges) {
+            long address = range.startAddress;
+            for (AddressRange removed : removedRanges) {
+                if (address < removed.endAddress && removed.startAddress < range.endAddress) {
+                    if (address < removed.startAddress) {
+                        parts.add(new AddressRange(address, removed.startAddress));
+                    }
+                    address = removed.endAddress;
+                }
+            }
+            if (address < range.endAddress) {
+                parts.add(new AddressRange(address, range.endAddress));
+            }
+        }
+        return List.copyOf(parts);
+    }
+
     public boolean containsRange(AddressRange other) {
         return startAddress <= other.startAddress && other.endAddress <= endAddress;
     }

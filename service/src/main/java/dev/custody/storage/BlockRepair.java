@@ -23,6 +23,8 @@ public interface BlockRepair {
         IGNORED,
         /** The other replica's block equals the stored one, so the local checksum is damaged. */
         CHECKSUM_DAMAGED,
+        /** The block shares an unreadable page with other bytes, which a write of that page would destroy. */
+        UNWRITABLE,
         /** It matches neither the checksum nor the stored block, so either replica may be wrong. */
         MISMATCHED
     }

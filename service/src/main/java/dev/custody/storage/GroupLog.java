@@ -46,6 +46,12 @@ public interface GroupLog {
     void readEntriesInBackground(
             long firstIndex, int maxBytes, Consumer<List<LogEntry>> onEntries, Consumer<CorruptDataException> onDamage);
 
+    /** Returns whether a start could not read a part of the shared log that may hold later entries of this group. */
+    boolean mayLackEntries();
+
+    /** Ends {@link #mayLackEntries}, because the log has every entry that counts. A crash soon after the call may undo it. */
+    void confirmEnd();
+
     /** Returns the bytes last given to {@link #saveReplicaState}; empty for a new replica. */
     byte[] getReplicaState();
 

@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -43,6 +44,12 @@ public interface GroupStore {
 
     /** Starts to repair {@code damage}, which has {@link CorruptDataException#getDamagedBlocks}. The caller closes it. */
     BlockRepair startRepair(CorruptDataException damage);
+
+    /**
+     * Reads the sorted {@code ranges} of all layers from the device, without reporting damage. It passes on the parts that
+     * are damaged or that it has given up, never inside this call.
+     */
+    void verifyRanges(List<AddressRange> ranges, Consumer<List<AddressRange>> onDamagedRanges);
 
     /** Calls the shard's damage listener at once, so that no checkpoint has the entry being applied without its effect. */
     void requestRebuild(CorruptDataException cause);

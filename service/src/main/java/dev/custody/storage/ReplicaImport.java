@@ -29,4 +29,7 @@ public interface ReplicaImport {
 
     /** Discards the chunks after the last saved position, and drops pending callbacks. It does nothing after {@link #install} or a previous call. */
     void abort();
+
+    /** Returns whether it has been installed or aborted. It aborts itself after a failed read of its own files. */
+    boolean isClosed();
 }

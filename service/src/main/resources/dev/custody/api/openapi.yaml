@@ -1965,6 +1965,10 @@ components:
         group_count: {type: integer}
         unavailable_group_count: {type: integer}
         missing_replicas: {type: array, items: {$ref: '#/components/schemas/MissingReplica'}}
+        damaged_replicas:
+          type: [object, 'null']
+          additionalProperties: {type: array, items: {type: string}}
+          description: By node, the groups whose replicas there are marked as damaged; null from a release before 0.5.0
         awaited_nodes: {type: array, items: {type: string}, description: The stopped or silent or emptied nodes for which unavailable groups wait}
         failing_disk_nodes: {type: array, items: {type: string}, description: The nodes that have failing_disk}
         kept_copies:

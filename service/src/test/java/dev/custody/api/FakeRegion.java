@@ -116,6 +116,7 @@ final class FakeRegion implements Region, GroupClient {
     private static GroupReply.Status createStatus(Group group) {
         return new GroupReply.Status(
                 group.name,
+                List.of(),
                 1,
                 group.spec == null ? null : group.spec.priority(),
                 group.spec == null ? Map.of() : group.spec.labels(),

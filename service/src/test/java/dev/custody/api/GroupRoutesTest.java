@@ -236,6 +236,7 @@ class GroupRoutesTest {
                         3,
                         1,
                         api.monitor.missingReplicas,
+                        Map.of(),
                         List.of("north-2"),
                         List.of(),
                         Map.of(),

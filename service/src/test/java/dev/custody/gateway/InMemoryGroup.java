@@ -274,6 +274,7 @@ public final class InMemoryGroup {
                 false);
         var status = new GroupReply.Status(
                 "orders",
+                List.of(),
                 1,
                 5,
                 Map.of(),

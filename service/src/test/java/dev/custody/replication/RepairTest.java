@@ -17,6 +17,7 @@ import dev.custody.storage.file.FileKind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -260,6 +261,67 @@ class RepairTest extends GroupFixture {
     }
 
     @Test
+    void marksEndWithReadErrorsOfAllReplicas() {
+        runForSeconds(30);
+        List<ReplicaNode> nodes =
+                Stream.of("n1", "n2", "n3").map(region::getNode).toList();
+        nodes.forEach(node -> node.getVolume().setReadErrors(FileKind.BASE_CHECKSUMS::matchesName));
+        nodes.forEach(node -> assertFalse(node.findStateMachine(groupId).verifyBlocks()));
+        runForSeconds(10);
+        assertEquals(List.of("n1", "n2", "n3"), getPrimaryLog().listDamagedNodes());
+
+        nodes.forEach(node -> node.getVolume().setReadErrors(_ -> false));
+        runForSeconds(10);
+        assertEquals(List.of(), getPrimaryLog().listDamagedNodes());
+        assertTrue(region.hasConverged(groupId));
+    }
+
+    @Test
+    void blockIsNoLongerLostAfterReadErrorsOfAllReplicas() {
+        runForSeconds(30);
+        List<ReplicaNode> nodes =
+                Stream.of("n1", "n2", "n3").map(region::getNode).toList();
+        nodes.forEach(node -> node.getVolume().setReadErrors(FileKind.BASE_DATA::matchesName));
+        assertThrows(CorruptDataException.class, () -> readBlock("n1", 1));
+        runForSeconds(10);
+        nodes.forEach(node -> node.getVolume().setReadErrors(_ -> false));
+        runForSeconds(10);
+
+        flipStoredBlock(region.getNode("n1"), 1);
+        assertTrue(getPrimaryLog().reportDamage(assertThrows(CorruptDataException.class, () -> readBlock("n1", 1))));
+    }
+
+    @Test
+    void groupWaitsForRecoveryIfNoReplicaCanReadEndOfLog() {
+        runForSeconds(30);
+        region.commitWrites(groupId, 1);
+        cutPower("n1", "n2", "n3");
+        Stream.of("n1", "n2", "n3").forEach(this::breakLastSegment);
+        startNodes("n1", "n2", "n3");
+        runForSeconds(5);
+        assertGroupStallsForSeconds(30);
+
+        history.discardFrom(3);
+        assertTrue(recoverGroup(Set.of("n3"), true).risksDataLoss());
+        region.commitWrites(groupId, 1);
+        assertGroupConvergesWith(4);
+    }
+
+    @Test
+    void replicaThatCannotReadEndOfLogCatchesUp() {
+        runForSeconds(30);
+        region.commitWrites(groupId, 1);
+        cutPower("n1", "n2", "n3");
+        breakLastSegment("n1");
+        var recorder = new MessageRecorder(region.getFabric());
+        startNodes("n1", "n2", "n3");
+
+        assertGroupConvergesWith(4);
+        assertFalse(hasSentFullCopy(recorder));
+        assertFalse(region.getNode("n1").getStore().openGroup(groupId).getLog().mayLackEntries());
+    }
+
+    @Test
     void blockDamagedOnAllReplicasFailsReadsButNotWrites() {
         runForSeconds(30);
         List.of("n1", "n2", "n3").forEach(name -> flipStoredBlock(region.getNode(name), 1));
@@ -390,6 +452,23 @@ class RepairTest extends GroupFixture {
         assertEquals("n2", getPlacement().primary().name());
         assertFalse(recorder.listMessages(CopyChunk.class).isEmpty());
         assertTrue(region.hasConverged(groupId));
+    }
+
+    private ReplicatedLog getPrimaryLog() {
+        return region.listPrimaries(groupId)
+                .getFirst()
+                .findStateMachine(groupId)
+                .getLog();
+    }
+
+    private void breakLastSegment(String nodeName) {
+        InMemoryVolume volume = region.getNode(nodeName).getVolume();
+        volume.breakSector(
+                volume.listFiles().stream()
+                        .filter(FileKind.SEGMENT::matchesName)
+                        .max(Comparator.comparingLong(FileKind::parseNumber))
+                        .orElseThrow(),
+                0);
     }
 
     private static boolean hasSentFullCopy(MessageRecorder recorder) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -26,6 +27,7 @@ final class InMemoryFile {
     /** The pages whose writeback failed and that have not been written since. A sync skips them. */
     private final Set<Long> failedPageIndexes = new TreeSet<>();
 
+    private final NavigableSet<Long> brokenPageIndexes = new TreeSet<>();
     private long size;
     private long durableSize;
 
@@ -35,6 +37,24 @@ final class InMemoryFile {
 
     long getAllocatedBytes() {
         return (long) pages.size() * PAGE_BYTES;
+    }
+
+    void breakPage(long position) {
+        brokenPageIndexes.add(position / PAGE_BYTES);
+    }
+
+    boolean hasBrokenPage() {
+        return !brokenPageIndexes.isEmpty();
+    }
+
+    boolean overlapsBrokenPage(long startPosition, long endPosition) {
+        Long pageIndex = brokenPageIndexes.ceiling(startPosition / PAGE_BYTES);
+        return pageIndex != null && pageIndex * PAGE_BYTES < endPosition;
+    }
+
+    boolean splitsBrokenPage(long startPosition, long endPosition) {
+        return (startPosition % PAGE_BYTES != 0 && brokenPageIndexes.contains(startPosition / PAGE_BYTES))
+                || (endPosition % PAGE_BYTES != 0 && brokenPageIndexes.contains(endPosition / PAGE_BYTES));
     }
 
     void read(long position, ByteBuffer target) {
@@ -51,6 +71,7 @@ final class InMemoryFile {
             int offset = (int) (current % PAGE_BYTES);
             int length = Math.min(source.remaining(), PAGE_BYTES - offset);
             source.get(copyPageForChange(current / PAGE_BYTES), offset, length);
+            brokenPageIndexes.remove(current / PAGE_BYTES);
             current += length;
             size = Math.max(size, current);
         }
@@ -65,6 +86,7 @@ final class InMemoryFile {
             Arrays.fill(copyPageForChange(pageIndex), from, to, (byte) 0);
             if (to - from == PAGE_BYTES) {
                 pages.remove(pageIndex);
+                brokenPageIndexes.remove(pageIndex);
             }
         }
     }
@@ -96,6 +118,7 @@ final class InMemoryFile {
         InMemoryFile copy = new InMemoryFile();
         copy.pages.putAll(pages);
         copy.size = size;
+        copy.brokenPageIndexes.addAll(brokenPageIndexes);
         copy.sync();
         return copy;
     }

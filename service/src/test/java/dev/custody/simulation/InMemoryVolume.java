@@ -1,6 +1,7 @@
 package dev.custody.simulation;
 
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.Volume;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,6 +46,7 @@ public final class InMemoryVolume implements Volume {
     private long remainingChangeCount = Long.MAX_VALUE;
     private Runnable writeListener = () -> {};
     private Runnable accessListener = () -> {};
+    private Predicate<String> hasReadErrors = _ -> false;
     private long readByteCount;
     private long flippedByteReadCount;
     private long cacheLookupCount;
@@ -104,6 +106,20 @@ public final class InMemoryVolume implements Volume {
     /** Like {@link #flipBit}, but only {@link #readUncached} sees it, as while the page cache has the page. */
     public void flipBitUnderCache(String name, long position) {
         bytesFlippedUnderCache.add(new FlippedByte(name, position));
+    }
+
+    /** Makes every read of the files that {@code isAffected} accepts fail, until the next call. Their content stays intact. */
+    public void setReadErrors(Predicate<String> isAffected) {
+        hasReadErrors = isAffected;
+    }
+
+    /** Makes reads of the page at {@code position} fail, and writes of a part of it, until the whole page is replaced. */
+    public void breakSector(String name, long position) {
+        getFile(name).breakPage(position);
+    }
+
+    public boolean hasBrokenSector() {
+        return files.values().stream().anyMatch(InMemoryFile::hasBrokenPage);
     }
 
     /** Counts the reads of positions given to {@link #flipBit}, also after they have been overwritten. */
@@ -187,6 +203,9 @@ public final class InMemoryVolume implements Volume {
 
     @Override
     public void read(String name, long position, ByteBuffer target) {
+        if (!isReadable(name, position, target.remaining())) {
+            throw new UnreadableSectorException("cannot read file=%s at position=%d".formatted(name, position));
+        }
         readByteCount += target.remaining();
         for (FlippedByte flipped : flippedBytes) {
             long offset = flipped.position() - position;
@@ -215,7 +234,10 @@ public final class InMemoryVolume implements Volume {
     /** Misses regularly, so that both the inline and the background path run. */
     @Override
     public boolean readIfCached(String name, long position, ByteBuffer target) {
-        boolean isCached = !isCold && ++cacheLookupCount % 5 != 0 && files.containsKey(name);
+        boolean isCached = !isCold
+                && ++cacheLookupCount % 5 != 0
+                && files.containsKey(name)
+                && isReadable(name, position, target.remaining());
         if (isCached) {
             read(name, position, target);
         }
@@ -228,6 +250,9 @@ public final class InMemoryVolume implements Volume {
     @Override
     public void write(String name, long position, ByteBuffer source) {
         writeListener.run();
+        if (getFile(name).splitsBrokenPage(position, position + source.remaining())) {
+            throw new UnreadableSectorException("cannot write file=%s at position=%d".formatted(name, position));
+        }
         countChange();
         writtenByteCountsByName.merge(name, (long) source.remaining(), Long::sum);
         getFile(name).write(position, source);
@@ -235,12 +260,14 @@ public final class InMemoryVolume implements Volume {
 
     @Override
     public void truncateFile(String name, long sizeBytes) {
+        checkWholePages(name, sizeBytes, sizeBytes);
         countChange();
         getFile(name).truncate(sizeBytes);
     }
 
     @Override
     public void punchHole(String name, long position, long length) {
+        checkWholePages(name, position, position + length);
         countChange();
         getFile(name).punchHole(position, length);
     }
@@ -289,6 +316,17 @@ public final class InMemoryVolume implements Volume {
             throw new CorruptDataException("file=%s is missing".formatted(name));
         }
         return file;
+    }
+
+    private boolean isReadable(String name, long position, int length) {
+        InMemoryFile file = files.get(name);
+        return !hasReadErrors.test(name) && (file == null || !file.overlapsBrokenPage(position, position + length));
+    }
+
+    private void checkWholePages(String name, long startPosition, long endPosition) {
+        if (getFile(name).splitsBrokenPage(startPosition, endPosition)) {
+            throw new InjectedFailure();
+        }
     }
 
     private void countChange() {

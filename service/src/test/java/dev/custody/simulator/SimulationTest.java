@@ -99,6 +99,11 @@ class SimulationTest {
     }
 
     @Test
+    void losesNothingToReadErrorsThatEnd() {
+        runSeeds(ReadErrorSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
+    }
+
+    @Test
     void repairsExactVersionsUnderWrites() {
         runSeeds(DamageSimulation::new, Math.ceilDiv(SEED_COUNT, 5));
     }

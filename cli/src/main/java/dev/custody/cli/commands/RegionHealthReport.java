@@ -13,6 +13,8 @@ import dev.custody.api.model.RegionStatus;
 import dev.custody.model.NameLists;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -92,6 +94,10 @@ final class RegionHealthReport {
                 .forEach((nodeName, endMillis) -> text.append(
                         "Node %s is in maintenance until %s.%n".formatted(nodeName, Formats.formatTime(endMillis))));
         text.append(formatMissingReplicas(status.region(), status.missingReplicas()));
+        Objects.requireNonNullElse(status.damagedReplicas(), Map.<String, List<String>>of())
+                .forEach((nodeName, groupNames) -> text.append(
+                        "Node %s has damaged replicas of: %s. Each range is repaired once another replica can read it. If this lasts, check the node's disk and log.%n"
+                                .formatted(nodeName, NameLists.abbreviateNames(groupNames, MAX_NAMED_GROUP_COUNT))));
         if (!status.awaitedNodes().isEmpty()) {
             text.append(
                     ("Unavailable groups in %s wait for %s. Start those nodes or, if they or their disks are lost, run:%n"

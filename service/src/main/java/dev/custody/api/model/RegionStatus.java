@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param featureLevel the level in use, which is the highest that all nodes of both regions support
  * @param nodesByVersion by the release that they last ran, which is "unknown" before 0.4.0
  * @param spaceByNode of the storage nodes that are up
+ * @param damagedReplicas by node, the groups whose replicas there are marked as damaged; null from a release before 0.5.0
  * @param awaitedNodes the nodes for which an unavailable group waits: those that are down, do not answer or
  *     have lost their copies; empty without a quorum
  * @param failingDiskNodes the nodes that are up, and whose syncs are far slower than their peers'
@@ -36,6 +37,7 @@ public record RegionStatus(
         int groupCount,
         int unavailableGroupCount,
         List<MissingReplica> missingReplicas,
+        @Nullable Map<String, List<String>> damagedReplicas,
         List<String> awaitedNodes,
         List<String> failingDiskNodes,
         Map<String, List<String>> keptCopies,

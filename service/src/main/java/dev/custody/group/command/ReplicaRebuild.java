@@ -22,6 +22,7 @@ public final class ReplicaRebuild {
                 .toList();
         if (!sourceNodes.isEmpty() && !request.dryRun()) {
             context.propose(new GroupCommand.RebuildReplicas(request.nodeNames()));
+            context.getLog().recordRebuildRequest(request.nodeNames());
         }
         context.publish(() -> respond.accept(new GroupReply.RebuildSources(sourceNodes)));
     }

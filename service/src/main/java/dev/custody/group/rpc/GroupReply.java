@@ -41,6 +41,7 @@ public sealed interface GroupReply {
     /**
      * A group's committed state in this region.
      *
+     * @param damagedReplicas the nodes whose running replicas await an image of damaged ranges, or a full one
      * @param priority like {@code rpoMillis}, null until the group has been created here or its first snapshot has arrived
      * @param lagSeconds like {@code ageSeconds}: 0 only if the standby holds every acknowledged write; null on a standby,
      *     while writes from before a restart of all replicas are unmirrored, and while the standby holds no snapshot that this region retains
@@ -62,6 +63,7 @@ public sealed interface GroupReply {
     @Wire(1)
     record Status(
             @Wire(1) String name,
+            @Wire(171) List<String> damagedReplicas,
             @Wire(2) long term,
             @Wire(3) @Nullable Integer priority,
             @Wire(4) Map<String, String> labels,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.storage.Backlog;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.GarbageFiles;
 import dev.custody.storage.file.SpaceMonitor;
 import dev.custody.storage.file.StorageContext;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Starts a shard's rewrites and applies their outcomes. There are three queues, so that reclaiming the log never waits
@@ -348,6 +350,14 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
                         usableBytes + context.options().checkpointBytes(),
                         context.loop().getMonotonicMillis() + RETRY_DELAY.toMillis()));
             }
+            case Rewrite.Outcome.BaseUnreadable() -> {
+                group.verifyAddresses(rewrite.getDamagedAddresses());
+                retryAfterReadError(group, task);
+            }
+            case Rewrite.Outcome.Failed(UnreadableSectorException damage) -> {
+                group.reportDamage(damage);
+                retryAfterReadError(group, task);
+            }
             // The inputs stay in place, and stay claimed: a retry would meet the same damage.
             case Rewrite.Outcome.Failed(CorruptDataException damage) -> group.reportDamage(damage);
             case Rewrite.Outcome.Cancelled() -> retryTask(group, task);
@@ -365,6 +375,27 @@ public final class Maintenance implements LogReclaimer.RoundPlanner {
             addRewrite(group, nextSlice);
         }
         planPackedRewrites(group);
+    }
+
+    /** A new plan would add later runs to the unreadable one, and so keep ever more of the log. */
+    private void retryAfterReadError(RewriteTarget group, RewriteTask task) {
+        RewritePlanner planner = group.getPlanner();
+        if (task instanceof RewriteTask.CopyOut) {
+            planner.setCopyOutsSuspended(true);
+            retryTask(group, task);
+        } else if (task instanceof RewriteTask.Fold) {
+            planner.recordInterruptedFold(task);
+        }
+        context.loop().schedule(context.options().checkpointInterval(), () -> {
+            if (task instanceof RewriteTask.CopyOut) {
+                planner.setCopyOutsSuspended(false);
+                planPackedRewrites(group);
+            } else if (!group.isRetired()) {
+                planner.releaseClaim(task);
+                Stream.ofNullable(planner.planNextSlice(task, task.inputs()))
+                        .forEach(retry -> addRewrite(group, retry));
+            }
+        });
     }
 
     /** The checkpoint that this causes plans the group's rewrites again, and leads to another round. */

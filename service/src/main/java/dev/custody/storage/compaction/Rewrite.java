@@ -16,17 +16,20 @@ import dev.custody.storage.layer.Base;
 import dev.custody.storage.layer.BaseWriter;
 import dev.custody.storage.layer.BlockReader;
 import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.Mapping;
 import dev.custody.storage.layer.MaskingCursor;
 import dev.custody.storage.layer.MergeScan;
 import dev.custody.storage.layer.RewriteTask;
 import dev.custody.storage.layer.Run;
 import dev.custody.storage.layer.RunSplit;
 import dev.custody.storage.layer.RunWriter;
+import dev.custody.storage.layer.UnreadBlocks;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,9 @@ final class Rewrite {
 
         record Failed(CorruptDataException damage) implements Outcome {}
 
+        /** A copy-out could not read a block of the base, which the fold of its inputs would overwrite. */
+        record BaseUnreadable() implements Outcome {}
+
         record Cancelled() implements Outcome {}
     }
 
@@ -66,12 +72,15 @@ final class Rewrite {
     private final MaskingCursor cursor;
     private final MergeScan scan;
     private final Destination destination;
+    private final UnreadBlocks unreadBlocks;
     private final List<Long> damagedAddresses = new ArrayList<>();
     private final long inputBytes;
     private final boolean allowsSlices;
     private final boolean hasBulkInput;
     private long writtenBytes;
     private RunSplit split;
+    private List<Run> unreadRuns = List.of();
+    private boolean isBaseUnreadable;
     private @Nullable Outcome outcome;
 
     /** Called on the event loop. */
@@ -90,6 +99,7 @@ final class Rewrite {
         inputBytes = Run.sumBytes(task.inputs());
         hasBulkInput = task.inputs().stream().anyMatch(Run::isInBulkFiles);
         output = new OutputFiles(context);
+        unreadBlocks = new UnreadBlocks(output);
         cursor = new MaskingCursor(context, task.inputs(), task.masks());
         scan = createScan(cursor);
         destination = createDestination();
@@ -155,7 +165,8 @@ final class Rewrite {
     }
 
     /** Completes a compaction or a copy-out. Called on the event loop. */
-    void installRuns(List<Run> runs) {
+    void installRuns(List<Run> packedRuns) {
+        List<Run> runs = Stream.concat(packedRuns.stream(), unreadRuns.stream()).toList();
         splitInputs(BlockSource.listFiles(runs));
         if (task instanceof RewriteTask.CopyOut copyOut) {
             group.getTree().moveRunsToRoot(split.lowerRuns(), runs, copyOut.isReverse());
@@ -171,8 +182,15 @@ final class Rewrite {
     /** Completes a fold. Called on the event loop. */
     void installBase(Base base) {
         splitInputs(base.listFiles());
+        group.holdFiles(BlockSource.listFiles(unreadRuns));
+        // The remainders, which have other addresses, stay first in the root for the next slice.
+        List<Run> allRuns = split.listAllRuns();
+        group.getTree()
+                .replaceRuns(
+                        allRuns,
+                        Stream.concat(allRuns.stream(), unreadRuns.stream()).toList());
         group.getTree().replaceBase(base, split.lowerRuns());
-        group.getPlanner().recordReplacement(split.lowerRuns(), List.of());
+        group.getPlanner().recordReplacement(split.lowerRuns(), unreadRuns);
     }
 
     void cancel() {
@@ -208,8 +226,11 @@ final class Rewrite {
             }
             destination.writer().accept(step);
             writtenBytes += dataBlockCount * BLOCK_BYTES;
-            if (scan.isFinished() || writtenBytes >= sliceBytes) {
+            if (isBaseUnreadable) {
+                outcome = new Outcome.BaseUnreadable();
+            } else if (scan.isFinished() || writtenBytes >= sliceBytes) {
                 split = RunSplit.splitRuns(context, task.inputs(), scan.getAddress());
+                unreadRuns = unreadBlocks.finishRun();
                 outcome = destination.finisher().get();
             }
             long seekCount = task.countSeeks(step.extents().size()) + (isFirstBatch ? 4L : 1L);
@@ -263,7 +284,9 @@ final class Rewrite {
         if (damagedAddresses.size() < MAX_DAMAGED_ADDRESS_COUNT) {
             result.damagedBlocks().forEach(block -> damagedAddresses.add(block.startAddress()));
         }
-        return result.blocks();
+        isBaseUnreadable =
+                result.unreadBlocks().stream().map(Mapping.Data::fileName).anyMatch(FileKind.BASE_DATA::matchesName);
+        return isBaseUnreadable ? BlockBatch.EMPTY : unreadBlocks.separateBlocks(result);
     }
 
     /** Returns the most additional space that the task occupies at any moment, reading only indexes and checksums. */

@@ -49,6 +49,7 @@ public final class RewritePlanner {
 
     private List<LayerImage> durableLayers;
     private Set<Run> durableRootRuns;
+    private boolean areCopyOutsSuspended;
     private LongSupplier foldTargetSource = () -> Layers.EMPTY;
 
     public RewritePlanner(LayerTree tree, List<LayerImage> durableLayers, long minSliceBytes) {
@@ -67,6 +68,10 @@ public final class RewritePlanner {
     /** See {@link Layers#setFoldTargetSource}. */
     public void setFoldTargetSource(LongSupplier source) {
         foldTargetSource = source;
+    }
+
+    void setCopyOutsSuspended(boolean suspended) {
+        areCopyOutsSuspended = suspended;
     }
 
     /** Lists the runs that the tree, a recovery or a task may read. */
@@ -144,6 +149,7 @@ public final class RewritePlanner {
             if (layer.link().parentLayerId() != Layers.EMPTY) {
                 tasks.addAll(planErasedRuns(layer.runs(), isMergeable));
                 tasks.addAll(planUndoCompactions(layer));
+                tasks.addAll(planUnreadRuns(layer));
             }
         }
         return tasks;
@@ -273,6 +279,16 @@ public final class RewritePlanner {
         return tasks;
     }
 
+    /** Tries each run of unread blocks again once for each checkpoint. A fold does that for those of the root. */
+    private List<RewriteTask> planUnreadRuns(LayerImage layer) {
+        return Stream.concat(layer.runs().stream(), layer.undoRuns().stream())
+                .filter(run -> run.hasUnreadBlocks()
+                        && !isClaimed(run)
+                        && LayerImage.listAllRuns(durableLayers).contains(run))
+                .map(run -> claimCompaction(List.of(run)))
+                .toList();
+    }
+
     private List<RewriteTask> planUndoCompactions(LayerImage layer) {
         List<Run> runs = layer.undoRuns();
         List<RewriteTask> tasks = new ArrayList<>();
@@ -296,6 +312,7 @@ public final class RewritePlanner {
     private @Nullable RewriteTask planCopyOut(Predicate<Run> isMovable, Predicate<List<Run>> isFoldAffordable) {
         RewriteTask.CopyOut candidate = findCopyOut();
         if (candidate == null
+                || areCopyOutsSuspended
                 || claimedTasks.stream().anyMatch(RewriteTask.CopyOut.class::isInstance)
                 || countUnfoldedBytes(candidate.root().runs())
                         > MAX_UNFOLDED_SLICE_COUNT * compactionPolicy.minSliceBytes()) {

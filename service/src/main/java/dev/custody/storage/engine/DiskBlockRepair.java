@@ -9,6 +9,7 @@ import dev.custody.storage.CorruptDataException.BlockLocation;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
 import dev.custody.storage.ReplicaHeader.LayerLink;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.layer.BlockSource;
 import dev.custody.storage.layer.Mapping;
@@ -16,6 +17,7 @@ import dev.custody.storage.layer.MergeScan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,20 +189,49 @@ final class DiskBlockRepair implements BlockRepair {
         return group.getTree().listSources(Layers.EMPTY, readLayerId, memtable -> memtable.copyExtents(extents));
     }
 
+    /** Adjacent blocks take one write, which replaces the pages that they share without reading those. */
     private List<Outcome> overwriteBlocks(List<BlockSource> sources, List<BlockLocation> locations, BlockBatch blocks) {
         List<Outcome> outcomes = new ArrayList<>();
+        locations.forEach(location -> outcomes.add(compareBlock(sources, location, blocks)));
         Set<String> changedFileNames = new TreeSet<>();
-        for (BlockLocation location : locations) {
-            outcomes.add(overwriteBlock(sources, location, blocks));
-            if (outcomes.getLast() == Outcome.REPAIRED) {
-                changedFileNames.add(location.fileName());
+        for (int firstIndex = 0, endIndex = 1; firstIndex < locations.size(); firstIndex = endIndex++) {
+            if (outcomes.get(firstIndex) != Outcome.REPAIRED) {
+                continue;
+            }
+            while (endIndex < locations.size()
+                    && outcomes.get(endIndex) == Outcome.REPAIRED
+                    && areAdjacent(locations.get(endIndex - 1), locations.get(endIndex))) {
+                endIndex++;
+            }
+            if (tryWriteBlocks(locations.get(firstIndex), endIndex - firstIndex, blocks)) {
+                changedFileNames.add(locations.get(firstIndex).fileName());
+            } else {
+                Collections.fill(outcomes.subList(firstIndex, endIndex), Outcome.UNWRITABLE);
             }
         }
         context.volume().syncFiles(changedFileNames);
         return outcomes;
     }
 
-    private Outcome overwriteBlock(List<BlockSource> sources, BlockLocation location, BlockBatch blocks) {
+    private static boolean areAdjacent(BlockLocation first, BlockLocation second) {
+        return second.equals(new BlockLocation(first.address() + 1, first.fileName(), first.position() + BLOCK_BYTES));
+    }
+
+    private boolean tryWriteBlocks(BlockLocation first, int blockCount, BlockBatch blocks) {
+        byte[] content = new byte[blockCount * BLOCK_BYTES];
+        blocks.copyTo(first.address(), 0, content);
+        try {
+            // The write would be retried for seconds.
+            context.volume().checkPartialPages(first.fileName(), first.position(), content.length);
+            context.volume().write(first.fileName(), first.position(), ByteBuffer.wrap(content));
+            return true;
+        } catch (UnreadableSectorException _) {
+            return false;
+        }
+    }
+
+    /** Returns {@link Outcome#REPAIRED} for a block that may be written. */
+    private Outcome compareBlock(List<BlockSource> sources, BlockLocation location, BlockBatch blocks) {
         Mapping.Data stored = findBlock(sources, location);
         if (stored == null) {
             return Outcome.IGNORED;
@@ -208,7 +239,6 @@ final class DiskBlockRepair implements BlockRepair {
         byte[] content = new byte[BLOCK_BYTES];
         blocks.copyTo(location.address(), 0, content);
         if (stored.matchesBlock(0, content, 0)) {
-            context.volume().write(location.fileName(), location.position(), ByteBuffer.wrap(content));
             return Outcome.REPAIRED;
         }
         ByteBuffer storedContent = ByteBuffer.allocate(BLOCK_BYTES);

@@ -8,12 +8,14 @@ import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
 import dev.custody.storage.LogEntry;
 import dev.custody.storage.StoredPayload;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.log.Archive;
 import dev.custody.storage.log.BulkFiles;
 import dev.custody.storage.log.EntryCache;
 import dev.custody.storage.log.EntryLocation;
+import dev.custody.storage.log.LogGap;
 import dev.custody.storage.log.LogImage;
 import dev.custody.storage.log.LogIndex;
 import dev.custody.storage.log.LogRecord;
@@ -42,16 +44,14 @@ final class DiskGroupLog implements GroupLog {
             List<Archive> archives = new ArrayList<>(image.archives());
             boolean isOpen = canExtendArchive && !archives.isEmpty();
             for (EntryLocation location : image.tail().subList(0, movedCount)) {
-                if (!isOpen
-                        || !archives.getLast()
-                                .canAppend(location, context.options().segmentBytes())) {
+                if (!isOpen || !tryExtendLastArchive(context, output, archives, location)) {
                     long index = archives.isEmpty()
                             ? image.firstIndex()
                             : archives.getLast().lastIndex() + 1;
-                    archives.add(Archive.create(output, location.term(), index));
+                    archives.add(Archive.create(output, location.term(), index)
+                            .appendEntry(context.volume(), output, location));
                     isOpen = true;
                 }
-                archives.add(archives.removeLast().appendEntry(context.volume(), output, location));
             }
             List<EntryLocation> tail =
                     image.tail().subList(movedCount, image.tail().size());
@@ -61,7 +61,21 @@ final class DiskGroupLog implements GroupLog {
                     archives,
                     tail,
                     image.retainedIndex(),
-                    image.replicaState());
+                    image.replicaState(),
+                    image.gap());
+        }
+
+        private static boolean tryExtendLastArchive(
+                StorageContext context, OutputFiles output, List<Archive> archives, EntryLocation location) {
+            if (!archives.getLast().canAppend(location, context.options().segmentBytes())) {
+                return false;
+            }
+            try {
+                archives.set(archives.size() - 1, archives.getLast().appendEntry(context.volume(), output, location));
+                return true;
+            } catch (UnreadableSectorException _) {
+                return false;
+            }
         }
     }
 
@@ -94,6 +108,8 @@ final class DiskGroupLog implements GroupLog {
     private byte[] replicaState;
     private byte[] loggedReplicaState;
     private long lastIndex;
+    private @Nullable LogGap gap;
+    private final Checkpointer checkpointer;
 
     /** The entries that wait for a bulk write, by index. They take precedence over {@link #locations}. */
     private final NavigableMap<Long, UnloggedEntry> unloggedEntries = new TreeMap<>();
@@ -115,6 +131,8 @@ final class DiskGroupLog implements GroupLog {
         writeAheadLog = shard.writeAheadLog();
         cache = shard.entryCache();
         locations = new LogIndex(image);
+        checkpointer = shard.checkpointer();
+        gap = image.gap();
         retainedIndex = image.retainedIndex();
         replicaState = image.replicaState();
         loggedReplicaState = replicaState;
@@ -247,6 +265,20 @@ final class DiskGroupLog implements GroupLog {
     }
 
     @Override
+    public boolean mayLackEntries() {
+        return gap != null;
+    }
+
+    @Override
+    public void confirmEnd() {
+        if (gap != null) {
+            gap = null;
+            group.markDirty();
+            checkpointer.requestCheckpoint();
+        }
+    }
+
+    @Override
     public byte[] getReplicaState() {
         return replicaState;
     }
@@ -294,6 +326,20 @@ final class DiskGroupLog implements GroupLog {
         lastIndex = locations.getLastIndex();
     }
 
+    @Nullable
+    LogGap getGap() {
+        return gap;
+    }
+
+    /** Called during recovery, like {@link #createReplayedImage}. */
+    void setGap(@Nullable LogGap newGap) {
+        gap = newGap;
+    }
+
+    LogImage createReplayedImage() {
+        return locations.createImage(retainedIndex, replicaState).withGap(gap);
+    }
+
     EntryLocation locateEntry(long index) {
         Archive archive = locations.findArchive(index);
         if (archive == null) {
@@ -330,7 +376,7 @@ final class DiskGroupLog implements GroupLog {
         LogImage image = locations.createImage(retainedIndex, loggedReplicaState);
         boolean canExtendArchive =
                 !image.archives().isEmpty() && image.archives().getLast().equals(lastWrittenArchive);
-        return new Capture(image, movedCount, canExtendArchive);
+        return new Capture(image.withGap(gap), movedCount, canExtendArchive);
     }
 
     void completeCheckpoint(Capture capture, LogImage image) {

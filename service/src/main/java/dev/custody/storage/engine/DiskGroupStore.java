@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.LogPosition;
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.BlockRepair;
 import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CorruptDataException;
@@ -209,6 +210,11 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     }
 
     @Override
+    public void verifyRanges(List<AddressRange> ranges, Consumer<List<AddressRange>> onDamagedRanges) {
+        context.loop().execute(new RangeVerification(context, this, ranges, onDamagedRanges)::verifyNextStripe);
+    }
+
+    @Override
     public DiskHoleCheck getHoleCheck() {
         return holeCheck;
     }
@@ -245,6 +251,13 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     /** Returns the image in the last manifest, which is current unless the group is dirty. */
     byte[] getEncodedImage() {
         return encodedImage;
+    }
+
+    /** Returns the image with the records that recovery has replayed. No entry has been applied since the start. */
+    byte[] encodeReplayedImage() {
+        return GroupImage.decode(encodedImage)
+                .withReplayedRecords(log.createReplayedImage(), staging.getStagedCopy())
+                .encode();
     }
 
     List<String> listFiles() {

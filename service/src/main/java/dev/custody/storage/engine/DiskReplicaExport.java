@@ -93,6 +93,10 @@ final class DiskReplicaExport implements ReplicaExport {
                 && damage.getDamagedBlocks() == null
                 && !group.getChanges().listFiles().isEmpty()) {
             group.getChanges().restartAt(group.getAppliedIndex());
+            // A damaged primary sends no full copy, which would tell whose index it is.
+            group.verifyRanges(
+                    damage.listRanges(),
+                    damagedRanges -> damagedRanges.forEach(range -> group.reportDamage(damage.limitToRange(range))));
         } else {
             group.reportDamage(damage);
         }

@@ -9,6 +9,7 @@ import dev.custody.model.LogPosition;
 import dev.custody.storage.AddressRange;
 import dev.custody.storage.CopyBasis;
 import dev.custody.storage.CopyBasis.HeldRange;
+import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.GroupStore;
 import dev.custody.storage.Layers;
@@ -182,6 +183,11 @@ final class DiskReplicaImport implements ReplicaImport {
     }
 
     @Override
+    public boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    @Override
     public void abort() {
         if (state != State.CLOSED) {
             state = State.CLOSED;
@@ -253,7 +259,7 @@ final class DiskReplicaImport implements ReplicaImport {
         PendingChunk next = pendingChunks.peek();
         if (next != null && !(isSyncing && (next.endsRuns() || unsyncedBytes >= SYNC_INTERVAL_BYTES))) {
             isWriting = true;
-            context.loop().runInBackground(() -> writeFiles(next), this::completeWrite);
+            context.loop().runInBackground(() -> tryWriteFiles(next), Runnable::run);
         }
     }
 
@@ -271,6 +277,26 @@ final class DiskReplicaImport implements ReplicaImport {
         context.volume().syncFiles(names);
         context.volume().releaseFiles(names);
         return names;
+    }
+
+    /** Returns the continuation for the event loop. */
+    private Runnable tryWriteFiles(PendingChunk pending) {
+        try {
+            ReplicaChunk chunk = writeFiles(pending);
+            return () -> completeWrite(chunk);
+        } catch (CorruptDataException _) {
+            return this::abandonCopy;
+        }
+    }
+
+    /** The staged files may be the unreadable ones, so the next import does not continue from them. */
+    private void abandonCopy() {
+        isWriting = false;
+        state = State.CLOSED;
+        if (!group.isRetired()) {
+            group.getStaging().saveCopy(null);
+        }
+        startNextJobs();
     }
 
     /** Scattered blocks of the root go to a run, which is folded when the disk has time. */

@@ -17,7 +17,6 @@ import dev.custody.storage.log.EntryCache;
 import dev.custody.storage.log.EntryLocation;
 import dev.custody.storage.log.LogRecord;
 import dev.custody.storage.log.RecordHeader;
-import dev.custody.storage.log.SegmentRecovery;
 import dev.custody.storage.log.WriteActivity;
 import dev.custody.storage.log.WriteAheadLog;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's replicas in the files of one {@link Volume}. docs/internals/storage.md describes the design and the formats. */
 public final class DiskShardStore implements ShardStore {
@@ -54,6 +54,7 @@ public final class DiskShardStore implements ShardStore {
                 new Checkpointer(load, manifest.salt(), groups.values(), maintenance),
                 damageReporter,
                 this::installImage);
+        manifest.groupImages().forEach(image -> addGroup(GroupImage.decode(image), image));
     }
 
     /**
@@ -69,12 +70,13 @@ public final class DiskShardStore implements ShardStore {
     static DiskShardStore open(EventLoop loop, Volume volume, StorageOptions options, WriteActivity activity) {
         Manifest manifest = Manifest.readOrCreate(volume, loop.getRandom());
         DiskShardStore store = new DiskShardStore(StorageContext.create(loop, volume, options), manifest, activity);
-        manifest.groupImages().forEach(image -> store.addGroup(GroupImage.decode(image), image));
-        store.replayLog(manifest);
-        ScrubPosition scrubPosition = ScrubPosition.readOrCreate(volume, loop.getWallClockMillis());
-        store.reconcileFiles();
-        loop.execute(() -> store.startBackgroundWork(manifest, scrubPosition));
-        return store;
+        Manifest replayedManifest = store.replayLog(manifest);
+        if (replayedManifest == null) {
+            return store.finishRecovery(manifest);
+        }
+        replayedManifest.writeDurably(volume);
+        return new DiskShardStore(StorageContext.create(loop, volume, options), replayedManifest, activity)
+                .finishRecovery(replayedManifest);
     }
 
     @Override
@@ -225,17 +227,27 @@ public final class DiskShardStore implements ShardStore {
         }
     }
 
-    private void replayLog(Manifest manifest) {
-        Volume volume = context.volume();
-        long lastNumber = volume.listFiles().stream()
-                .filter(FileKind.SEGMENT::matchesName)
-                .mapToLong(FileKind::parseNumber)
-                .max()
-                .orElse(0);
-        for (long number = manifest.firstSegmentNumber(); number <= lastNumber; number++) {
-            SegmentRecovery recovery = new SegmentRecovery(volume, manifest.salt(), number, number == lastNumber);
-            services.writeAheadLog().adoptSegment(recovery.replayRecords(this::replayRecord));
-        }
+    /** Returns null, or after unreadable sectors the manifest from which a new store must continue in place of this one. */
+    private @Nullable Manifest replayLog(Manifest manifest) {
+        var replay = new LogReplay(context, manifest.salt(), groups, this::replayRecord);
+        long nextSegmentNumber = replay.replaySegments(manifest.firstSegmentNumber(), services.writeAheadLog());
+        replay.replayEarlierGaps(manifest.firstSegmentNumber());
+        return replay.needsManifest()
+                ? new Manifest(
+                        manifest.salt(),
+                        nextSegmentNumber,
+                        groups.values().stream()
+                                .map(DiskGroupStore::encodeReplayedImage)
+                                .toList())
+                : null;
+    }
+
+    private DiskShardStore finishRecovery(Manifest manifest) {
+        ScrubPosition scrubPosition =
+                ScrubPosition.readOrCreate(context.volume(), context.loop().getWallClockMillis());
+        reconcileFiles();
+        context.loop().execute(() -> startBackgroundWork(manifest, scrubPosition));
+        return this;
     }
 
     private void replayRecord(RecordHeader header, EntryLocation location, byte[] payload) {

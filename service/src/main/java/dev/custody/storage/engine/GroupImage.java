@@ -59,6 +59,20 @@ record GroupImage(
         return CBOR.decode(bytes, GroupImage.class);
     }
 
+    GroupImage withReplayedRecords(LogImage replayedLog, @Nullable StagedCopy replayedCopy) {
+        return new GroupImage(
+                groupId,
+                appliedIndex,
+                machineState,
+                base,
+                layers,
+                replayedLog,
+                null,
+                holesVerified,
+                changeHistory,
+                replayedCopy);
+    }
+
     byte[] encode() {
         return CBOR.encode(this);
     }
@@ -66,7 +80,7 @@ record GroupImage(
     List<String> listFiles() {
         List<String> fileNames = new ArrayList<>(base.listFiles());
         fileNames.addAll(BlockSource.listFiles(LayerImage.listAllRuns(layers)));
-        fileNames.addAll(log.listFiles());
+        fileNames.addAll(log.listHeldFiles());
         if (changeHistory != null) {
             fileNames.addAll(changeHistory.listFiles());
         }

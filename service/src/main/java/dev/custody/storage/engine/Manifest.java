@@ -1,6 +1,7 @@
 package dev.custody.storage.engine;
 
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.Checksums;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.Volume;
@@ -59,13 +60,19 @@ record Manifest(long salt, long firstSegmentNumber, List<byte[]> groupImages) {
     private static Map<String, ByteBuffer> readIntactFiles(Volume volume) {
         List<String> existingNames = volume.listFiles();
         Map<String, ByteBuffer> intactFiles = new LinkedHashMap<>();
-        for (String name : FILE_NAMES.stream().filter(existingNames::contains).toList()) {
-            try {
-                intactFiles.put(name, readVerified(volume, name));
-            } catch (CorruptDataException damage) {
-                LOG.error("a copy of the manifest is damaged: {}", damage.getMessage());
+        boolean hasReadError;
+        do {
+            hasReadError = false;
+            for (String name :
+                    FILE_NAMES.stream().filter(existingNames::contains).toList()) {
+                try {
+                    intactFiles.put(name, readVerified(volume, name));
+                } catch (CorruptDataException damage) {
+                    hasReadError |= damage instanceof UnreadableSectorException;
+                    LOG.error("a copy of the manifest is damaged: {}", damage.getMessage());
+                }
             }
-        }
+        } while (intactFiles.isEmpty() && hasReadError && volume.waitForReadRetry());
         if (intactFiles.isEmpty()) {
             throw new CorruptDataException("files=%s are both damaged or missing".formatted(FILE_NAMES));
         }

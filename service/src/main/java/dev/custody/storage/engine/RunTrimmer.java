@@ -26,6 +26,11 @@ final class RunTrimmer {
                 .filter(Run::isPacked)
                 .forEach(run ->
                         positions.merge(run.fileName(), run.startPosition() / BLOCK_BYTES * BLOCK_BYTES, Math::min));
+        neededRuns.stream()
+                .filter(Run::hasUnreadBlocks)
+                .flatMap(run -> run.listFiles().stream())
+                .forEach(positions::remove);
+
         // The first block has the file's header.
         positions.values().removeIf(position -> position <= BLOCK_BYTES);
         positions.forEach(

@@ -52,7 +52,9 @@ record ScrubPosition(long passEndMillis, UUID groupId, long address) {
                 .putLong(groupId.getMostSignificantBits())
                 .putLong(groupId.getLeastSignificantBits())
                 .putLong(address);
-        volume.write(FILE_NAME, 0, Checksums.appendChecksum(content));
+        // A whole page replaces an unreadable sector.
+        ByteBuffer page = ByteBuffer.allocate(Volume.UNCACHED_ALIGNMENT_BYTES).put(Checksums.appendChecksum(content));
+        volume.write(FILE_NAME, 0, page.clear());
         volume.syncFiles(List.of(FILE_NAME));
         return this;
     }

@@ -9,6 +9,7 @@ import dev.custody.model.Shards;
 import dev.custody.runtime.BlockBufferPool;
 import dev.custody.runtime.DescriptorBudget;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.OpenFileCache.OpenFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,8 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** A {@link Volume} on a directory of a Linux file system. */
@@ -42,10 +45,14 @@ public final class FileVolume implements Volume, AutoCloseable {
     /** A punch holds the file's lock, for which reads wait on XFS, and seeks on ext4. This has at most 16,384 extents. */
     private static final long MAX_PUNCH_BYTES = 64 << 20;
 
+    private static final int MAX_READ_RETRY_COUNT = 10;
+    private static final Duration READ_RETRY_DELAY = Duration.ofSeconds(1);
+
     private final Object extensionLock = new Object();
     private final Path directory;
     private final FileStore fileStore;
     private final OpenFileCache openFiles;
+    private int readRetryCount;
 
     /** Creates {@code directory} durably if it is missing. */
     public FileVolume(Path directory) {
@@ -89,7 +96,7 @@ public final class FileVolume implements Volume, AutoCloseable {
     public void deleteFile(String name) {
         access("delete", name, path -> {
             openFiles.evictFile(name);
-            return Files.deleteIfExists(path);
+            return retryAllocation(() -> Files.deleteIfExists(path));
         });
     }
 
@@ -135,6 +142,16 @@ public final class FileVolume implements Volume, AutoCloseable {
     }
 
     @Override
+    public boolean waitForReadRetry() {
+        if (readRetryCount == MAX_READ_RETRY_COUNT) {
+            return false;
+        }
+        readRetryCount++;
+        LockSupport.parkNanos(READ_RETRY_DELAY.toNanos());
+        return true;
+    }
+
+    @Override
     public BlockBuffer allocateBuffer(int byteCount) {
         return BlockBufferPool.SHARED.acquireBuffer(byteCount);
     }
@@ -161,8 +178,7 @@ public final class FileVolume implements Volume, AutoCloseable {
                 extendFile(file, position + source.remaining());
             }
             while (source.hasRemaining()) {
-                int byteCount = retryAllocation(() ->
-                        file.channel().write(sliceTransfer(source), position + source.position() - firstPosition));
+                int byteCount = writeTransfer(file, name, position + source.position() - firstPosition, source);
                 source.position(source.position() + byteCount);
             }
         });
@@ -299,8 +315,19 @@ public final class FileVolume implements Volume, AutoCloseable {
         } catch (ClosedChannelException exception) {
             throw exception;
         } catch (IOException exception) {
-            throw new CorruptDataException(
+            throw new UnreadableSectorException(
                     "cannot read file=%s at position=%d: %s".formatted(name, position, exception.getMessage()));
+        }
+    }
+
+    /** A transfer that is not the last ends at a page boundary, so that only the first and the last page can be partial. */
+    private int writeTransfer(OpenFile file, String name, long position, ByteBuffer source) throws IOException {
+        int length = Math.min(source.remaining(), MAX_TRANSFER_BYTES - (int) (position % UNCACHED_ALIGNMENT_BYTES));
+        try {
+            return retryAllocation(() -> file.channel().write(source.slice(source.position(), length), position));
+        } catch (IOException exception) {
+            checkPartialPages(name, position, length);
+            throw exception;
         }
     }
 

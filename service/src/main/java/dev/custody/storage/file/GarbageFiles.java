@@ -85,7 +85,8 @@ public final class GarbageFiles {
             long sizeBytes = measureFile(name);
             // The size of a sparse file says nothing about its blocks, and would take thousands of steps.
             if (sizeBytes > budgetBytes && !FileKind.isSparse(name)) {
-                volume.truncateFile(name, sizeBytes - budgetBytes);
+                // Truncation inside a page reads that page, which may be unreadable.
+                volume.truncateFile(name, (sizeBytes - budgetBytes) & -Volume.UNCACHED_ALIGNMENT_BYTES);
             } else {
                 volume.deleteFile(remainingNames.remove());
             }

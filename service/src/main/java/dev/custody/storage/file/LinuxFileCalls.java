@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.UnreadableSectorException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -123,7 +123,7 @@ final class LinuxFileCalls {
      * Fills {@code target} with {@code O_DIRECT}, and with zeroes beyond the end of the file. Returns false, without advancing
      * it, if the file system does not support that at this alignment.
      *
-     * @throws CorruptDataException if a sector is unreadable
+     * @throws UnreadableSectorException if a sector is unreadable
      */
     static boolean tryReadUncached(Path path, long position, ByteBuffer target) throws IOException {
         long openResult = callOpen(path, O_RDWR | O_DIRECT);
@@ -146,7 +146,7 @@ final class LinuxFileCalls {
                     return false;
                 }
                 if (result < 0) {
-                    throw new CorruptDataException(
+                    throw new UnreadableSectorException(
                             "cannot read path=%s at position=%d: errno=%d".formatted(path, position, -result));
                 }
                 boolean isEndOfFile = result == 0 || result % Volume.UNCACHED_ALIGNMENT_BYTES != 0;

@@ -2,6 +2,7 @@ package dev.custody.storage.file;
 
 import dev.custody.model.BlockBuffer;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.UnreadableSectorException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
@@ -9,8 +10,8 @@ import java.util.List;
 /**
  * A flat directory of sparse files, usable from any thread. A crash may lose or tear any write that {@link #syncFiles}
  * has not covered, and may undo any creation, rename or deletion that {@link #syncDirectory} has not covered. Access
- * to a missing file or an unreadable sector throws {@link CorruptDataException}, and any other failure {@code
- * UncheckedIOException}.
+ * to a missing file throws {@link CorruptDataException}, a failed read {@link UnreadableSectorException}, and any other
+ * failure {@code UncheckedIOException}.
  */
 public interface Volume {
     /** The result of {@link #findData} when only holes follow. */
@@ -53,10 +54,19 @@ public interface Volume {
         return BlockBuffer.wrapUnpooled(ByteBuffer.allocate(byteCount));
     }
 
+    /** Blocks before a start repeats a failed read. Returns false, at once, when the start has waited long enough. */
+    default boolean waitForReadRetry() {
+        return false;
+    }
+
     /** Announces a read, without waiting for it. */
     void prefetch(String name, long position, long length);
 
-    /** Writes all of {@code source}. */
+    /**
+     * Writes all of {@code source}.
+     *
+     * @throws UnreadableSectorException if it covers only a part of an unreadable page, which Linux must read first
+     */
     void write(String name, long position, ByteBuffer source);
 
     /**
@@ -104,6 +114,16 @@ public interface Volume {
             read(name, position, target);
         } catch (CorruptDataException _) {
             target.put(new byte[target.remaining()]);
+        }
+    }
+
+    /** Throws {@link UnreadableSectorException} if a {@link #write} of this range would need an unreadable page. */
+    default void checkPartialPages(String name, long position, int length) {
+        for (long edgePosition : new long[] {position, position + length}) {
+            int offset = (int) (edgePosition % UNCACHED_ALIGNMENT_BYTES);
+            if (offset > 0) {
+                readBytes(name, edgePosition - offset, UNCACHED_ALIGNMENT_BYTES);
+            }
         }
     }
 

@@ -48,6 +48,10 @@ public final class BaseWriter {
         prefetchEntries(blocks);
         int dataBlockIndex = 0;
         for (Extent extent : blocks.listExtents()) {
+            if (!previousCountCoversFiles) {
+                verifyPartialPage(extent.startAddress());
+                verifyPartialPage(extent.endAddress());
+            }
             long replacedCount = previousCountCoversFiles ? previous.countDataBlocks(context, extent) : 0;
             dataBlockCount -= replacedCount;
             minDataBlockCount =
@@ -81,6 +85,13 @@ public final class BaseWriter {
                                 (long) Base.ENTRIES_PER_PAGE * Base.ENTRY_BYTES);
             }
             previousPageAddress = pageAddress;
+        }
+    }
+
+    /** A change of a part of an unreadable checksum page would fail. This reports the page's range instead. */
+    private void verifyPartialPage(long edgeAddress) {
+        if (edgeAddress % Base.ENTRIES_PER_PAGE != 0) {
+            previous.countDataBlocks(context, new Extent(edgeAddress, edgeAddress + 1, false));
         }
     }
 

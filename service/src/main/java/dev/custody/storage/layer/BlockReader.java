@@ -10,13 +10,16 @@ import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.BlockLocation;
 import dev.custody.storage.LostBlockException;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
 import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Reads and verifies the blocks that a {@link MergeScan} finds. */
@@ -25,8 +28,13 @@ public final class BlockReader {
             ByteBuffer.allocate(BLOCK_BYTES).asReadOnlyBuffer();
     private static final int ZERO_BLOCK_CHECKSUM = BlockBatch.computeChecksum(new byte[BLOCK_BYTES], 0);
 
-    /** {@code damagedBlocks} have one block each, which {@code blocks} holds with its recorded checksum. */
-    public record Result(BlockBatch blocks, List<Mapping.Data> damagedBlocks) {}
+    /**
+     * The blocks of a step.
+     *
+     * @param damagedBlocks have one block each, which {@code blocks} holds with its recorded checksum
+     * @param unreadBlocks those of them whose read failed, so that {@code blocks} lacks their stored bytes
+     */
+    public record Result(BlockBatch blocks, List<Mapping.Data> damagedBlocks, List<Mapping.Data> unreadBlocks) {}
 
     /** Stored blocks and their offset in the target. */
     private record Transfer(Mapping.Data data, int offset) {}
@@ -42,6 +50,10 @@ public final class BlockReader {
         ByteBuffer sliceTarget(ByteBuffer target) {
             return target.slice(offset, length);
         }
+    }
+
+    private interface BlockFilter {
+        boolean acceptsBlock(int offset, int checksum);
     }
 
     private final StorageContext context;
@@ -131,10 +143,17 @@ public final class BlockReader {
     /** A damaged block keeps its recorded checksum, so its copy is as detectable and repairable as the original. */
     public Result readBatch(MergeScan.Step step) {
         BlockBatch blocks = BlockBatch.allocate(step.extents(), step.listChecksums());
-        return new Result(blocks, runTransfers(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()));
+        List<Transfer> transfers = listTransfers(step, blocks.getDataOffset(0));
+        Set<Integer> unreadOffsets = readRanges(transfers, ByteBuffer.wrap(blocks.getBytes()));
+        return new Result(
+                blocks,
+                findDamagedBlocks(transfers, blocks.getBytes()),
+                unreadOffsets.isEmpty()
+                        ? List.of()
+                        : selectBlocks(transfers, (offset, _) -> unreadOffsets.contains(offset)));
     }
 
-    /** Like {@link #readBatch}, but a frame can refer to the result's data without a copy. */
+    /** Like {@link #readBatch}, but a frame can refer to the result's data without a copy. It lists no block as unread. */
     private Result readIntoBuffer(MergeScan.Step step) {
         int[] checksums = step.listChecksums();
         try (BlockBuffer data = context.volume().allocateBuffer(checksums.length * BLOCK_BYTES)) {
@@ -146,7 +165,8 @@ public final class BlockReader {
                     blocks.hasValidChecksums()
                                     && IntStream.of(checksums).noneMatch(value -> value == ZERO_BLOCK_CHECKSUM)
                             ? List.of()
-                            : findDamagedBlocks(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()));
+                            : findDamagedBlocks(listTransfers(step, blocks.getDataOffset(0)), blocks.getBytes()),
+                    List.of());
         }
     }
 
@@ -167,9 +187,13 @@ public final class BlockReader {
         return findDamagedBlocks(transfers, target);
     }
 
-    /** Zeroes each block that fails its second checksum, so that its copies fail the only one that they keep. */
-    private void readRanges(List<Transfer> transfers, ByteBuffer target) {
-        readFiles(transfers, target);
+    /**
+     * Zeroes each block that fails its second checksum, so that its copies fail the only one that they keep. Returns the
+     * offsets of the blocks whose read failed, which are zeroes too.
+     */
+    private Set<Integer> readRanges(List<Transfer> transfers, ByteBuffer target) {
+        Set<Integer> unreadOffsets = new HashSet<>();
+        readFiles(transfers, target, unreadOffsets);
         for (Transfer transfer : transfers) {
             for (int blockIndex = 0; blockIndex < transfer.data().countBlocks(); blockIndex++) {
                 int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
@@ -178,11 +202,12 @@ public final class BlockReader {
                 }
             }
         }
+        return unreadOffsets;
     }
 
-    private void readFiles(List<Transfer> transfers, ByteBuffer target) {
+    private void readFiles(List<Transfer> transfers, ByteBuffer target, Set<Integer> unreadOffsets) {
         if (!context.usesPageCache()) {
-            joinTransfers(transfers).forEach(range -> readUncached(range, target));
+            joinTransfers(transfers).forEach(range -> readRange(range, target, unreadOffsets));
             return;
         }
         Volume volume = context.volume();
@@ -200,15 +225,29 @@ public final class BlockReader {
             }
         }
         for (FileRange range : missedRanges) {
-            volume.readIfPresent(range.fileName(), range.position(), range.sliceTarget(target));
+            readRange(range, target, unreadOffsets);
         }
     }
 
-    private void readUncached(FileRange range, ByteBuffer target) {
+    /** After a failure it reads each block by itself, so that an unreadable sector costs only its own blocks. */
+    private void readRange(FileRange range, ByteBuffer target, Set<Integer> unreadOffsets) {
         try {
-            context.volume().readUncached(range.fileName(), range.position(), range.sliceTarget(target));
+            if (context.usesPageCache()) {
+                context.volume().read(range.fileName(), range.position(), range.sliceTarget(target));
+            } else {
+                context.volume().readUncached(range.fileName(), range.position(), range.sliceTarget(target));
+            }
         } catch (CorruptDataException _) {
-            range.sliceTarget(target).put(new byte[range.length()]);
+            if (range.length() == BLOCK_BYTES) {
+                target.put(range.offset(), ZERO_BLOCK, 0, BLOCK_BYTES);
+                unreadOffsets.add(range.offset());
+                return;
+            }
+            for (int skippedBytes = 0; skippedBytes < range.length(); skippedBytes += BLOCK_BYTES) {
+                var block = new FileRange(
+                        range.fileName(), range.position() + skippedBytes, range.offset() + skippedBytes, BLOCK_BYTES);
+                readRange(block, target, unreadOffsets);
+            }
         }
     }
 
@@ -229,18 +268,21 @@ public final class BlockReader {
     }
 
     private static List<Mapping.Data> findDamagedBlocks(List<Transfer> transfers, byte[] target) {
-        List<Mapping.Data> damagedBlocks = new ArrayList<>();
+        return selectBlocks(transfers, (offset, checksum) -> !isIntact(target, offset, checksum));
+    }
+
+    private static List<Mapping.Data> selectBlocks(List<Transfer> transfers, BlockFilter filter) {
+        List<Mapping.Data> blocks = new ArrayList<>();
         for (Transfer transfer : transfers) {
             Mapping.Data data = transfer.data();
             for (int blockIndex = 0; blockIndex < data.countBlocks(); blockIndex++) {
-                int offset = transfer.offset() + blockIndex * BLOCK_BYTES;
-                if (!isIntact(target, offset, data.getChecksum(blockIndex))) {
+                if (filter.acceptsBlock(transfer.offset() + blockIndex * BLOCK_BYTES, data.getChecksum(blockIndex))) {
                     long address = data.startAddress() + blockIndex;
-                    damagedBlocks.add(data.slice(address, address + 1));
+                    blocks.add(data.slice(address, address + 1));
                 }
             }
         }
-        return damagedBlocks;
+        return blocks;
     }
 
     private static void checkUndamaged(List<Mapping.Data> damagedBlocks, long layerId) {
@@ -267,8 +309,8 @@ public final class BlockReader {
         long position = volume.findData(hole.fileName(), hole.position());
         while (position < endPosition) {
             position -= position % BLOCK_BYTES;
-            if (!context.readBytes(hole.fileName(), position, BLOCK_BYTES).equals(ZERO_BLOCK)) {
-                long address = hole.startAddress() + (position - hole.position()) / BLOCK_BYTES;
+            long address = hole.startAddress() + (position - hole.position()) / BLOCK_BYTES;
+            if (!readHoleBlock(hole.fileName(), position, address).equals(ZERO_BLOCK)) {
                 throw new CorruptDataException(
                         "block in file=%s at position=%d has data but no checksum".formatted(hole.fileName(), position),
                         List.of(Base.alignToPages(address, address + 1)));
@@ -280,6 +322,14 @@ public final class BlockReader {
                     "block in file=%s at position=%d has neither a checksum nor a hole marker"
                             .formatted(hole.fileName(), hole.position()),
                     List.of(Base.alignToPages(hole.startAddress(), hole.endAddress())));
+        }
+    }
+
+    private ByteBuffer readHoleBlock(String fileName, long position, long address) {
+        try {
+            return context.readBytes(fileName, position, BLOCK_BYTES);
+        } catch (UnreadableSectorException damage) {
+            throw damage.limitToRange(Base.alignToPages(address, address + 1));
         }
     }
 }

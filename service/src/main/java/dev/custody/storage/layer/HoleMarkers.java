@@ -3,6 +3,7 @@ package dev.custody.storage.layer;
 import static dev.custody.storage.layer.Base.ENTRIES_PER_PAGE;
 import static dev.custody.storage.layer.Base.ENTRY_BYTES;
 
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
@@ -42,7 +43,12 @@ final class HoleMarkers {
                     // Markers beyond the end of a truncated file would hide the damage.
                     previous.verifyFileSize(context, partitionIndex);
                 }
-                replaceZeroEntries(FileKind.BASE_CHECKSUMS.formatName(fileNumber), pageStart);
+                try {
+                    replaceZeroEntries(FileKind.BASE_CHECKSUMS.formatName(fileNumber), pageStart);
+                } catch (UnreadableSectorException damage) {
+                    long address = partitionIndex * Base.PARTITION_BLOCK_COUNT + pageStart;
+                    throw damage.limitToRange(Base.alignToPages(address, address + 1));
+                }
             }
             pages.set(pageIndex);
         }

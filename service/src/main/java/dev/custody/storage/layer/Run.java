@@ -44,6 +44,9 @@ public record Run(
     /** A block's location is its file's index in {@link References#fileNames}, above this many bits of position. */
     static final int POSITION_BITS = 48;
 
+    /** The {@link References#endSegmentNumber} of a run of {@link UnreadBlocks}. */
+    static final long UNREAD_SEGMENT_NUMBER = -1;
+
     /** @param endSegmentNumber a number above those of all log segments among {@code fileNames} */
     record References(
             @Stored("endSegmentNumber") long endSegmentNumber,
@@ -140,9 +143,14 @@ public record Run(
         return dataBlockCount * BLOCK_BYTES + extentCount * EXTENT_BYTES;
     }
 
-    /** Returns whether the blocks are in files of the group alone, so that they need not be copied to free the log. */
+    /** Returns whether the log's reclaim leaves the blocks: they are in files of the group alone, or it could not read them. */
     public boolean holdsOwnData() {
-        return isPacked() || isInBulkFiles();
+        return isPacked() || isInBulkFiles() || hasUnreadBlocks();
+    }
+
+    /** See {@link UnreadBlocks}. */
+    public boolean hasUnreadBlocks() {
+        return getEndSegmentNumber() == UNREAD_SEGMENT_NUMBER;
     }
 
     public boolean isPacked() {
@@ -150,7 +158,7 @@ public record Run(
     }
 
     public boolean isInBulkFiles() {
-        return references != null && references.refersToBulkFilesOnly();
+        return references != null && !hasUnreadBlocks() && references.refersToBulkFilesOnly();
     }
 
     /** Returns a number above those of all log segments to which the run refers. */

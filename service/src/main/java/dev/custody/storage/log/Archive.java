@@ -2,6 +2,7 @@ package dev.custody.storage.log;
 
 import dev.custody.model.Stored;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.Checksums;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.OutputFiles;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file with consecutive entries of one group and one term, moved out of the shared log. A sparse table of slots, one
  * per entry, precedes the records, so entries can be appended and none of them costs heap or manifest space. A record in a
- * bulk file stays there, and the archive has only a reference to it.
+ * bulk file, or one that could not be read, stays there, and the archive has only a reference to it.
  *
  * @param bulkRecords null if there are none
  */
@@ -70,18 +71,22 @@ public record Archive(
         return location.term() == term && lastIndex - firstIndex + 1 < SLOT_COUNT && countRecordBytes() < maxBytes;
     }
 
-    /** Copies a record unchanged, so that damage to it stays detectable. */
+    /**
+     * Copies a record unchanged, so that damage to it stays detectable. An unreadable one stays in its segment.
+     *
+     * @throws UnreadableSectorException if a page of this archive is unreadable
+     */
     public Archive appendEntry(Volume volume, OutputFiles output, EntryLocation source) {
         if (FileKind.BULK.matchesName(source.fileName())) {
-            byte[] reference = BulkFiles.encodeReference(source);
-            ByteBuffer content =
-                    ByteBuffer.allocate(reference.length + Integer.BYTES).put(reference);
-            return appendContent(
-                    output, Checksums.appendChecksum(content), getBulkRecords().addRecord(source));
+            return appendReference(output, source);
         }
-        ByteBuffer record = ByteBuffer.allocate(source.length());
-        volume.readIfPresent(source.fileName(), source.position(), record);
-        return appendContent(output, record.clear(), bulkRecords);
+        ByteBuffer record;
+        try {
+            record = volume.readBytes(source.fileName(), source.position(), source.length());
+        } catch (CorruptDataException _) {
+            return appendReference(output, source);
+        }
+        return appendContent(output, record, bulkRecords);
     }
 
     public Archive truncateAfter(long index) {
@@ -112,6 +117,14 @@ public record Archive(
 
     private BulkRecords getBulkRecords() {
         return Objects.requireNonNullElse(bulkRecords, BulkRecords.EMPTY);
+    }
+
+    private Archive appendReference(OutputFiles output, EntryLocation source) {
+        byte[] reference = BulkFiles.encodeReference(source);
+        ByteBuffer content =
+                ByteBuffer.allocate(reference.length + Integer.BYTES).put(reference);
+        return appendContent(
+                output, Checksums.appendChecksum(content), getBulkRecords().addRecord(source));
     }
 
     private Archive appendContent(OutputFiles output, ByteBuffer content, @Nullable BulkRecords newBulkRecords) {

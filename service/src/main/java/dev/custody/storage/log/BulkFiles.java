@@ -19,7 +19,7 @@ import java.util.UUID;
  * a reference to each, and holds the file for as long as recovery may replay that reference.
  */
 public final class BulkFiles {
-    /** A file number, a position and a length. */
+    /** A file number, negated for a log segment, a position and a length. */
     private static final int REFERENCE_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     /** Where the next record of a file starts. At position 0, the file does not exist yet. */
@@ -49,8 +49,9 @@ public final class BulkFiles {
     }
 
     static byte[] encodeReference(EntryLocation location) {
+        long number = FileKind.parseNumber(location.fileName());
         return ByteBuffer.allocate(REFERENCE_BYTES)
-                .putLong(FileKind.parseNumber(location.fileName()))
+                .putLong(FileKind.SEGMENT.matchesName(location.fileName()) ? -number : number)
                 .putInt(location.position())
                 .putInt(location.length())
                 .array();
@@ -58,7 +59,9 @@ public final class BulkFiles {
 
     public static EntryLocation decodeReference(long term, byte[] payload) {
         ByteBuffer input = ByteBuffer.wrap(payload);
-        return new EntryLocation(term, FileKind.BULK.formatName(input.getLong()), input.getInt(), input.getInt());
+        long number = input.getLong();
+        String fileName = number < 0 ? FileKind.SEGMENT.formatName(-number) : FileKind.BULK.formatName(number);
+        return new EntryLocation(term, fileName, input.getInt(), input.getInt());
     }
 
     /** Reserves a file until {@link #returnFile}, and holds it for {@code recordCount} calls of {@link #completeRecord}. */

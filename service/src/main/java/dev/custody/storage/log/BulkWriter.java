@@ -140,7 +140,7 @@ final class BulkWriter {
         long byteCount = 0;
         for (Iterator<PendingWrite> iterator = unstartedWrites.iterator(); iterator.hasNext(); ) {
             PendingWrite write = iterator.next();
-            if (write.record.groupId().equals(groupId)) {
+            if (write.record.groupId().equals(groupId) && write.placeholder == null) {
                 byteCount += BulkJob.alignLength(write.record.countBytes());
                 if (byteCount > maxJobBytes && !writes.isEmpty()) {
                     break;

@@ -20,7 +20,7 @@ public final class LogIndex {
 
     public LogImage createImage(long retainedIndex, byte[] replicaState) {
         return new LogImage(
-                firstIndex, precedingTerm, List.copyOf(archives), List.copyOf(tail), retainedIndex, replicaState);
+                firstIndex, precedingTerm, List.copyOf(archives), List.copyOf(tail), retainedIndex, replicaState, null);
     }
 
     public long getFirstIndex() {

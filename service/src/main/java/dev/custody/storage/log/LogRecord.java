@@ -57,7 +57,7 @@ public record LogRecord(
             this.code = code;
         }
 
-        boolean isLoggedEntry() {
+        public boolean isLoggedEntry() {
             return this == ENTRY || this == CRC32C_ENTRY;
         }
 

@@ -2,9 +2,11 @@ package dev.custody.storage.log;
 
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.FileKind;
+import dev.custody.storage.file.PagedContent;
 import dev.custody.storage.file.Volume;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Replays one segment of the write-ahead log after a restart, telling a torn tail from damage to durable records. */
@@ -12,6 +14,12 @@ public final class SegmentRecovery {
     public interface RecordHandler {
         /** {@code payload} is empty for an entry, whose body is verified whenever it is read from {@code location}. */
         void replayRecord(RecordHeader header, EntryLocation location, byte[] payload);
+
+        /** Unreadable sectors hide the record at {@code position} and perhaps others, which may have been synced. */
+        void recordGap(long segmentNumber, int position);
+
+        /** Like {@link #recordGap}, for one entry whose header is readable. */
+        void recordUnreadableEntry(UUID groupId, long segmentNumber, int position);
     }
 
     private final Volume volume;
@@ -19,6 +27,7 @@ public final class SegmentRecovery {
     private final long segmentNumber;
     private final boolean isLastSegment;
     private final String fileName;
+    private final PagedContent pages;
     private final ByteBuffer content;
 
     /** The length that the records replayed so far prove to have been synced. */
@@ -30,20 +39,43 @@ public final class SegmentRecovery {
         this.segmentNumber = segmentNumber;
         this.isLastSegment = isLastSegment;
         fileName = FileKind.SEGMENT.formatName(segmentNumber);
-        content = volume.readFile(fileName);
+        pages = new PagedContent(volume, fileName);
+        content = pages.getBytes();
     }
 
-    /** Replays the records, leaves the segment durable and properly ended, and returns its length. */
-    public int replayRecords(RecordHandler handler) {
-        int position = FileKind.HEADER_BYTES;
-        if (!FileKind.SEGMENT.matchesHeader(content)) {
+    /**
+     * Replays the records from {@code startPosition} on, leaves the segment durable and returns its length. It ends the
+     * segment properly, unless that ends in a gap.
+     */
+    public int replayRecords(int startPosition, RecordHandler handler) {
+        if (pages.isReadable(0, FileKind.HEADER_BYTES) && !FileKind.SEGMENT.matchesHeader(content)) {
             return endTornSegment(0);
         }
-        for (RecordHeader header = findHeader(position); header != null; header = findHeader(position)) {
-            boolean isEntry = header.type().isLoggedEntry();
-            // A durable entry with a damaged body stays in its log, so that it affects no other group.
-            if (!header.hasValidBody(content, position) && !(isEntry && wasDurable(position))) {
-                break;
+        int position = startPosition;
+
+        while (true) {
+            RecordHeader header = findHeader(position);
+            if (header != null
+                    && header.type().isLoggedEntry()
+                    && !pages.isReadable(position, position + header.countRecordBytes())) {
+                handler.recordUnreadableEntry(header.groupId(), segmentNumber, position);
+                position += header.countRecordBytes();
+                continue;
+            }
+
+            if (header == null || !isReplayable(header, position)) {
+                if (!mayHideSyncedRecord(header, position)) {
+                    return endTornSegment(position);
+                }
+                handler.recordGap(segmentNumber, position);
+
+                int nextPosition = findNextHeaderPosition(position);
+                if (nextPosition < 0) {
+                    rewriteUnprovenBytes(position);
+                    return position;
+                }
+                position = nextPosition;
+                continue;
             }
             provenDurableBytes = header.durableBytes();
             if (header.type() == LogRecord.Type.END_OF_SEGMENT) {
@@ -51,10 +83,37 @@ public final class SegmentRecovery {
                 return position;
             }
             var location = new EntryLocation(header.term(), fileName, position, header.countRecordBytes());
-            handler.replayRecord(header, location, isEntry ? new byte[0] : header.copyPayload(content, position));
+            handler.replayRecord(
+                    header,
+                    location,
+                    header.type().isLoggedEntry() ? new byte[0] : header.copyPayload(content, position));
             position += header.countRecordBytes();
         }
-        return endTornSegment(position);
+    }
+
+    /** A durable entry with a damaged body stays in its log, so that it affects no other group. */
+    private boolean isReplayable(RecordHeader header, int position) {
+        return header.hasValidBody(content, position) || (header.type().isLoggedEntry() && wasDurable(position));
+    }
+
+    /**
+     * Records have no space between them, so readable bytes without a stamp end the log, whatever the later sectors hold. After
+     * an invalid record, those may hold the proof that it had been synced.
+     */
+    private boolean mayHideSyncedRecord(@Nullable RecordHeader header, int position) {
+        int endPosition = position + (header == null ? RecordHeader.BYTES : header.countRecordBytes());
+        return !pages.isReadable(position, endPosition)
+                || (hasStamp(position) && !pages.isReadable(position, content.limit()) && !wasDurable(position));
+    }
+
+    /** Returns -1 if no record follows. */
+    private int findNextHeaderPosition(int position) {
+        for (int laterPosition = position + 1; laterPosition < content.limit(); laterPosition++) {
+            if (findHeader(laterPosition) != null) {
+                return laterPosition;
+            }
+        }
+        return -1;
     }
 
     private int endTornSegment(int position) {
@@ -75,8 +134,7 @@ public final class SegmentRecovery {
      */
     private void rewriteUnprovenBytes(int endPosition) {
         if (isLastSegment) {
-            volume.write(
-                    fileName, provenDurableBytes, content.slice(provenDurableBytes, endPosition - provenDurableBytes));
+            pages.rewriteRange(provenDurableBytes, Math.min(endPosition, content.limit()));
             volume.syncFiles(List.of(fileName));
         }
     }
@@ -96,8 +154,11 @@ public final class SegmentRecovery {
     }
 
     private @Nullable RecordHeader findHeader(int position) {
-        boolean hasStamp = position <= content.limit() - RecordHeader.BYTES
+        return hasStamp(position) ? RecordHeader.decode(content, position) : null;
+    }
+
+    private boolean hasStamp(int position) {
+        return position <= content.limit() - RecordHeader.BYTES
                 && content.getLong(position) == RecordHeader.computeStamp(salt, segmentNumber, position);
-        return hasStamp ? RecordHeader.decode(content, position) : null;
     }
 }

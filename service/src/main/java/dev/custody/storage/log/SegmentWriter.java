@@ -30,6 +30,7 @@ final class SegmentWriter {
     private final Volume volume;
     private final long salt;
     private final ByteBuffer buffer;
+    private final PageAppender appender;
     private final int paddingBytes;
     private String fileName = "";
     private long fileLength;
@@ -41,6 +42,7 @@ final class SegmentWriter {
         this.buffer = buffer;
         this.volume = volume;
         this.salt = salt;
+        appender = new PageAppender(volume);
     }
 
     /** A segment is durable before the next one is created, so only the last can have a torn tail. */
@@ -109,17 +111,17 @@ final class SegmentWriter {
                 appendBlocks(blocks);
             }
         }
-        padSegment(durableBytes);
         flushBuffer();
+        padSegment(durableBytes);
         volume.syncFiles(List.of(fileName));
     }
 
     /** Extends the file past a series of small batches, so that the syncs of the next ones need not write its inode too. */
     private void padSegment(int batchPosition) {
-        int endPosition = bufferPosition + buffer.position();
+        int endPosition = bufferPosition;
         smallBatchCount = endPosition - batchPosition <= MAX_PADDED_BATCH_BYTES ? smallBatchCount + 1 : 0;
         if (endPosition > fileLength && smallBatchCount >= MIN_SMALL_BATCH_COUNT) {
-            appendBytes(ByteBuffer.allocate(paddingBytes));
+            appender.writePadding(fileName, endPosition, paddingBytes);
             fileLength = (long) endPosition + paddingBytes;
         }
     }
@@ -130,7 +132,7 @@ final class SegmentWriter {
             ByteBuffer content = data.getContent();
             if (content.isDirect() && content.remaining() >= MIN_UNCOPIED_BYTES) {
                 flushBuffer();
-                volume.write(fileName, bufferPosition, content);
+                appender.appendBytes(fileName, bufferPosition, content);
                 bufferPosition += blocks.getDataByteCount();
             } else {
                 appendBytes(content);
@@ -151,7 +153,7 @@ final class SegmentWriter {
 
     private void flushBuffer() {
         int length = buffer.position();
-        volume.write(fileName, bufferPosition, buffer.flip());
+        appender.appendBytes(fileName, bufferPosition, buffer.flip());
         bufferPosition += length;
         buffer.clear();
     }

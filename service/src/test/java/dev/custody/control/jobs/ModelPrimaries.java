@@ -113,6 +113,7 @@ final class ModelPrimaries implements GroupClient {
             case GroupRequest.GetQuickStatus _ ->
                 new GroupReply.Status(
                         "",
+                        List.of(),
                         primary.term,
                         null,
                         Map.of(),

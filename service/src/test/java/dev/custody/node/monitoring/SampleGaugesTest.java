@@ -46,6 +46,7 @@ final class SampleGaugesTest {
     private static Status createStatus(Protection protection, Double ageSeconds, Double branchAgeSeconds) {
         return new Status(
                 "orders",
+                List.of(),
                 1,
                 5,
                 Map.of(),
