@@ -45,6 +45,7 @@ testPage(
     const pointId = await card.getByRole('link').innerText();
     await saveScreenshots(page, 'recovery-points');
     await findButton(page, 'Restore in place…').click();
+    await waitForText(page, `The result would be: restored from backup ${pointId}`);
     await page.getByLabel('Type ledger to confirm').fill('ledger');
     await findButton(page, 'Restore in place').click();
     await card.locator('.notice.good').waitFor();

@@ -6,6 +6,7 @@ import { formatBytes, formatDuration, formatDurationRange, formatRepair } from '
 import { JOB_LIST_LIMIT, mergeJobLists, mergeJobs } from '../main/model/jobs.js';
 import { createPlanRow, describeWarning, findDecisionAfterTakeover } from '../main/model/plan.js';
 import { buildTimeline, MAX_EVENT_COUNT } from '../main/model/timeline.js';
+import { listBackupProposals } from '../main/pages/backup-proposals.js';
 
 /** @import { Status } from '../main/model/fleet.js' */
 
@@ -328,4 +329,15 @@ test('formats a repair with its rate and estimate only while data arrives', () =
   };
   assert.match(formatRepair(repair), /^copying: 1(\.0)? KiB of 4(\.0)? KiB at 1(\.0)? KiB\/s, 3(\.0)? s left$/i);
   assert.match(formatRepair({ ...repair, remaining_seconds: null }), /of 4(\.0)? KiB$/);
+});
+
+test('relies on no copy of a point whose deletion is pending', () => {
+  /** @param {boolean} isPending */
+  const requiresPeerCopy = (isPending) => {
+    const fields = { id: 'orders.e1-1', held: false, lost_ranges: [], deletion_pending: isPending };
+    const copy = /** @type {Schema<'BackupView'>} */ (/** @type {unknown} */ (fields));
+    const proposals = listBackupProposals(copy, { region: 'south', copy }, null);
+    return proposals.find(({ action }) => action === 'delete_backup')?.requiresPeerCopy;
+  };
+  assert.deepEqual([false, true].map(requiresPeerCopy), [true, false]);
 });

@@ -211,6 +211,9 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         tone: 'neutral',
         title: `${regionText} would accept this for ${formatCount(acceptedCount, noun)}.`,
       }),
+    proposal.action === 'restore_in_place' &&
+      acceptedCount > 0 &&
+      h('p', { id: 'restore-preview' }, `The result would be: ${checkedJobs[0].results[0].message}.`),
     refusals.length > 0 && [
       h(Notice, {
         tone: 'warning',

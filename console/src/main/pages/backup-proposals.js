@@ -12,7 +12,7 @@ export function listBackupProposals(
   peer,
   restoreRegion,
 ) {
-  const hasIntactPeerCopy = peer?.copy?.lost_ranges.length === 0;
+  const hasIntactPeerCopy = peer?.copy?.lost_ranges.length === 0 && !peer.copy.deletion_pending;
   /** @type {((Omit<JobProposal, 'region' | 'groupNames'> & {region?: string}) | false)[]} */
   const proposals = [
     {
@@ -29,7 +29,8 @@ export function listBackupProposals(
       isBackupInPeer: restoreRegion !== region,
       description:
         (restoreRegion === region ? '' : `The backup is first copied to ${restoreRegion}. `) +
-        'The servers stop, the current disks are kept as a new backup, this backup replaces them, and the servers start again.',
+        'The servers stop, the current disks are kept as a new backup, this backup replaces them, and its servers start. ' +
+        'The group keeps its present policy, labels and schedule.',
       confirmationText: group,
     },
     peer?.copy === null && {

@@ -147,6 +147,6 @@ public final class ApiSamples {
                 null,
                 Backup.Cause.STAND_DOWN,
                 false);
-        return BackupView.describeBackup(label, storedIn, Map.of(), false);
+        return BackupView.describeBackup(label, storedIn, Map.of(), false, false);
     }
 }

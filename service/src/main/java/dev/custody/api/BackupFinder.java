@@ -113,7 +113,12 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
         boolean isGroupDeleted = backup.cause() == Backup.Cause.DELETE_GROUP
                 || backup.deletedGroup() != null
                 || (!backup.tracksDeletion() && isNameReused(backup, detail));
-        return BackupView.describeBackup(label, regionName, findGroupLabels(backup, detail), isGroupDeleted);
+        return BackupView.describeBackup(
+                label,
+                regionName,
+                findGroupLabels(backup, detail),
+                isGroupDeleted,
+                detail.deletedPointIds().contains(label.id()));
     }
 
     private static Map<String, String> findGroupLabels(Backup backup, GroupReply.Detail detail) {

@@ -138,6 +138,12 @@ final class BackupRoutes {
         long offset = call.getInteger("offset", 0, attachment.sizeBytes());
         String sinceBackupId = findEarlierBackupId(call, backup);
         boolean skipsLostBlocks = call.getFlag("skip_lost");
+        // No download ends this claim, because its command may resume it or continue with the next disk.
+        var claim = new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId);
+        if (calls.callGroup(backup.group(), claim, GroupCalls.COMMAND_TIMEOUT).error() != null) {
+            throw createUnknownBackupError(
+                    sinceBackupId == null ? backup.id() : backup.id() + "\" or \"" + sinceBackupId);
+        }
         context.contentType(SparseStreamWriter.CONTENT_TYPE);
         // This avoids chunked encoding, which slows the JDK's client by a quarter. The stream has its own end marker.
         context.header("Connection", "close");

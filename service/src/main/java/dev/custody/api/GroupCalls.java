@@ -8,6 +8,7 @@ import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import dev.custody.model.RpoHistory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -149,10 +150,12 @@ final class GroupCalls {
     GroupReply.Detail joinAllPages(GroupRequest.GetDetail request, GroupReply.Detail firstPage) {
         Map<String, Backup> backupsById = new LinkedHashMap<>();
         Map<String, Long> storedBytesById = new LinkedHashMap<>();
+        List<String> deletedPointIds = new ArrayList<>();
         GroupReply.Detail page = firstPage;
         while (true) {
             page.backups().forEach(backup -> backupsById.put(backup.id(), backup));
             storedBytesById.putAll(page.backupStoredBytes());
+            deletedPointIds.addAll(page.deletedPointIds());
             if (!page.hasMoreBackups()) {
                 return new GroupReply.Detail(
                         firstPage.status(),
@@ -163,7 +166,8 @@ final class GroupCalls {
                         false,
                         storedBytesById,
                         firstPage.logIndex(),
-                        firstPage.repairs());
+                        firstPage.repairs(),
+                        deletedPointIds);
             }
             page = callGroup(
                     page.status().name(),

@@ -29,6 +29,7 @@ public final class DiskHandle {
     private @Nullable Runnable fenceListener;
     private GroupCaller.@Nullable Call admissionCall;
     private @Nullable DiskError revocation;
+    private GroupRequest.@Nullable ListAllocation claimEnd;
 
     /**
      * {@code writer} is null for a read-only disk, and {@code unregisterClient} unless the group's log may list the client.
@@ -96,13 +97,29 @@ public final class DiskHandle {
                 callback);
     }
 
-    /** Keeps the backup, if this is a handle on one, from expiry until the handle is revoked. */
-    public void retainBackup() {
-        if (attachment.backupId() != null && revocation == null) {
-            group.callUntilAnswered(
-                    new GroupRequest.ListAllocation(attachment, 0, 0),
-                    _ -> group.loop().schedule(Attachment.BACKUP_RENEWAL_INTERVAL, this::retainBackup));
+    /**
+     * Keeps the backup, if this is a handle on one, and {@code sinceBackupId} from expiry until the handle is closed. {@code callback}
+     * learns whether both exist, once the claim is logged. After an abort the claim lasts for hours, because the client may reconnect.
+     */
+    public void retainBackups(@Nullable String sinceBackupId, Consumer<Boolean> callback) {
+        if (attachment.backupId() == null) {
+            callback.accept(true);
+            return;
         }
+        long readerId = group.loop().getRandom().nextLong();
+        claimEnd = new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId, readerId, true);
+        renewClaim(new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId, readerId, false), callback);
+    }
+
+    private void renewClaim(GroupRequest.ListAllocation claim, Consumer<Boolean> callback) {
+        group.callUntilAnswered(claim, reply -> {
+            callback.accept(reply.error() == null);
+            group.loop().schedule(Attachment.BACKUP_RENEWAL_INTERVAL, () -> {
+                if (revocation == null) {
+                    renewClaim(claim, _ -> {});
+                }
+            });
+        });
     }
 
     /** Runs {@code callback} once the group would serve a request at once, unless the handle is revoked first. One call at a time. */
@@ -137,6 +154,10 @@ public final class DiskHandle {
     /** Like {@link #abortHandle}, for a connection that its client has ended with DISC, and so is not going to replace. */
     public void closeHandle() {
         abortHandle();
+        if (claimEnd != null) {
+            group.callUntilAnswered(claimEnd, _ -> {});
+            claimEnd = null;
+        }
         if (unregisterClient != null) {
             unregisterClient.run();
             unregisterClient = null;

@@ -100,6 +100,7 @@ record GroupDescriber(
         Iterator<StoredBackup> remaining = listRemainingBackups(request).iterator();
         List<Backup> page = new ArrayList<>();
         Map<String, Long> storedBytes = new TreeMap<>();
+        List<String> deletedPointIds = new ArrayList<>();
         long headLayerId = context.getCommitted().getChain().getHeadLayerId();
         for (int pageBytes = 0;
                 pageBytes < MAX_BACKUP_PAGE_BYTES && page.size() < MAX_BACKUP_PAGE_COUNT && remaining.hasNext(); ) {
@@ -112,6 +113,9 @@ record GroupDescriber(
                     backup.label().id(),
                     context.getLayers()
                             .estimateStoredBytes(List.of(backup.layerId(), backup.forkLayerId()), headLayerId));
+            if (backup.awaitsDeletion()) {
+                deletedPointIds.add(backup.label().id());
+            }
             pageBytes += GroupState.CODEC.encode(page.getLast()).length;
         }
         return new GroupReply.Detail(
@@ -123,7 +127,8 @@ record GroupDescriber(
                 remaining.hasNext(),
                 storedBytes,
                 context.getCommitted().getLogIndex(),
-                context.getLog().listRepairs());
+                context.getLog().listRepairs(),
+                deletedPointIds);
     }
 
     private ChangeSize addUncopiedData(ChangeSize size) {

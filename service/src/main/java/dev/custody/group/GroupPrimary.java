@@ -354,6 +354,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.AwaitAdmission admission ->
                 log.runUnderLease(() -> writer.awaitAdmission(admission, respond, retryLater));
             case GroupRequest.Read read -> log.runUnderLease(() -> reader.read(read, respond));
+            case GroupRequest.ListAllocation list when list.isClaim() -> backups.changeClaims(list, respond);
             case GroupRequest.ListAllocation list -> log.runUnderLease(() -> reader.listAllocation(list, respond));
             case GroupRequest.ListBackupChanges list ->
                 log.runUnderLease(() -> reader.listBackupChanges(list, respond));

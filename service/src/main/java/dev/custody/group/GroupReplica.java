@@ -13,7 +13,7 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.PeerBranch;
 import dev.custody.group.state.StateCompression;
 import dev.custody.group.state.StateSize;
-import dev.custody.group.state.StoredBackup;
+import dev.custody.group.state.ThinningRules;
 import dev.custody.mirror.ChunkPayload;
 import dev.custody.mirror.SnapshotChain;
 import dev.custody.mirror.SnapshotChain.LayerEditor;
@@ -198,12 +198,7 @@ final class GroupReplica implements StateMachine {
 
     private void recordDiscardableSize() {
         PeerBranch branch = state.getBranch();
-        List<Long> pointLayerIds = state.getPoints().listThinnablePoints().stream()
-                .map(StoredBackup::layerId)
-                .toList();
-        long pointBytes = pointLayerIds.isEmpty()
-                ? 0
-                : layers.estimateStoredBytes(pointLayerIds, state.getChain().getHeadLayerId());
+        long pointBytes = new ThinningRules(state.getPoints()).estimateMinFreedBytes(layers);
         shard.space()
                 .recordDiscardableBytes(
                         groupId,

@@ -45,6 +45,19 @@ public sealed interface BackupQuestion<R extends BackupReply> {
         }
     }
 
+    /** The receiver, a standby, completes {@code delta} with the content of its own copy of the point, which {@code target} equals. */
+    @Wire(20)
+    record AdoptPoint(
+            @Wire(1) String backupId,
+            @Wire(2) long sealTimeMillis,
+            @Wire(3) Delta delta,
+            @Wire(4) Snapshot target) implements BackupQuestion<BackupReply.Adoption> {
+        @Override
+        public Class<BackupReply.Adoption> getReplyType() {
+            return BackupReply.Adoption.class;
+        }
+    }
+
     @Wire(3)
     record DescribeCopy(@Wire(1) String backupId) implements BackupQuestion<BackupReply.CopyStatus> {
         @Override

@@ -1,6 +1,7 @@
 package dev.custody.mirror;
 
 import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Wire;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,15 @@ public sealed interface BackupReply {
     @Wire(1)
     record HoldsMerged() implements BackupReply {}
 
-    /** {@code result} is null while the copy runs. */
+    /** The sender's report shows whether it has adopted the point. */
+    @Wire(20)
+    record Adoption() implements BackupReply {}
+
+    /** {@code result} is null while the copy runs. A dry run gets the backup's {@code spec}. */
     @Wire(4)
-    record CopyResult(@Wire(1) @Nullable CommandResult result) implements BackupReply {}
+    record CopyResult(
+            @Wire(1) @Nullable CommandResult result,
+            @Wire(2) @Nullable GroupSpec spec) implements BackupReply {}
 
     /** {@code objection} is null if the deletion may proceed. */
     @Wire(2)

@@ -28,12 +28,15 @@ public record Layout(
         @Wire(2) @Stored("diskNames") List<String> diskNames,
         @Wire(3) @Stored("lastDeletion") @Nullable Deletion lastDeletion,
         @Wire(8) @Stored("removedSchedules") List<PointSchedule> removedSchedules) {
-    /** {@code epoch} is the highest that the deleting region knew, and {@code previousEpoch} that of the deletion before, or 0. With {@code purgesPoints}, it also deletes the group's scheduled points. */
+    /** {@code epoch} is the highest that the deleting region knew, and {@code previousEpoch} that of the deletion before, or 0. With {@code purgesPoints}, it also deletes the group's scheduled points. {@code schedules} are the group's last ones, and can be null without any. They are null below feature level 2. */
     public record Deletion(
             @Wire(1) @Stored("previousEpoch") long previousEpoch,
             @Wire(2) @Stored("epoch") long epoch,
             @Wire(3) @Stored("labels") Map<String, String> labels,
-            @Wire(4) @Stored("purgesPoints") boolean purgesPoints) {}
+            @Wire(4) @Stored("purgesPoints") boolean purgesPoints,
+            @Wire(20) @Stored("schedules") @Nullable Schedules schedules) {}
+
+    public record Schedules(@Wire(1) @Stored("entries") List<PointSchedule> entries) {}
 
     public Layout {
         removedSchedules = Objects.requireNonNullElse(removedSchedules, List.of());
@@ -54,6 +57,12 @@ public record Layout(
                 Stream.concat(diskNames.stream(), newNames).distinct().toList(),
                 lastDeletion,
                 newSpec.recoveryPoints().isEmpty() ? listLatestSchedules() : List.of());
+    }
+
+    /** Returns this layout's policy with the servers and the disks of {@code restored}. */
+    public Layout withServersOf(Layout restored) {
+        return new Layout(
+                spec.withRestoredServers(restored.spec.servers()), restored.diskNames, lastDeletion, removedSchedules);
     }
 
     public Layout withLastDeletion(@Nullable Deletion deletion) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxFreeingDeltaBytes the further data that a standby without space stages for a delta that frees more than that
  * @param stateUsage that of the fullest shard among the sender's replicas; null while all have ample room
  * @param isTakeoverPending whether the sender, a standby, has had no answer for half of its automatic takeover's period
+ * @param lacksPoint whether the sender, a standby, does not store the newest recovery point from which its snapshot descends
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -53,7 +54,8 @@ public record PeerReport(
         @Wire(31) long maxFreeingDeltaBytes,
         @Wire(32) StateBudget.@Nullable Usage stateUsage,
         @Wire(40) boolean isTakeoverPending,
-        @Wire(500) @Nullable RecoveryTimeline timeline) {
+        @Wire(500) @Nullable RecoveryTimeline timeline,
+        @Wire(70) boolean lacksPoint) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -80,6 +82,7 @@ public record PeerReport(
                 maxFreeingDeltaBytes,
                 stateUsage,
                 isTakeoverPending,
-                timeline);
+                timeline,
+                lacksPoint);
     }
 }

@@ -118,6 +118,23 @@ public record GroupSpec(
                 OnIsolation.CONTINUE);
     }
 
+    /** Keeps every other field. */
+    public GroupSpec withRestoredServers(List<ServerSpec> restoredServers) {
+        return new GroupSpec(
+                name,
+                priority,
+                rpoMillis,
+                rpoPolicy,
+                labels,
+                restoredServers,
+                autoTakeoverMillis,
+                splitMirroring,
+                limits,
+                recoveryPoints,
+                startAfter,
+                onIsolation);
+    }
+
     public GroupSpec withoutLabels() {
         return new GroupSpec(
                 name,

@@ -21,6 +21,13 @@ public record HoldRecord(
         @Wire(4) @Stored("lockRemainingMillis") long lockRemainingMillis) {
     public static final HoldRecord NONE = new HoldRecord(Map.of(), Map.of(), 0, 0);
 
+    /** The version of a hold or an unhold that a release before 0.4.0 made. Any other is at least a wall-clock time. */
+    public static final long CONVERTED_VERSION = 1;
+
+    public boolean hasOnlyConvertedChanges() {
+        return versions.values().stream().allMatch(version -> version == CONVERTED_VERSION);
+    }
+
     /** Ignores the lock. */
     public boolean hasUnreleasedHold() {
         return !versions.equals(releasedVersions);

@@ -2,7 +2,7 @@ package dev.custody.model;
 
 import java.util.Locale;
 
-/** What an apply does to the disk or the server {@code name}, beyond changing the spec. */
+/** What an apply does to the disk, the server or the points that {@code name} identifies, beyond changing the spec. */
 public record SpecEffect(
         @Wire(1) Kind kind, @Wire(2) String name, @Wire(3) String detail) {
     /** A server's effect is listed only if it has an instance. */
@@ -14,7 +14,10 @@ public record SpecEffect(
         @Wire(3)
         RESTART_SERVER,
         @Wire(4)
-        STOP_SERVER
+        STOP_SERVER,
+        /** Its {@code name} is the former {@code keep}. */
+        @Wire(20)
+        SHORTEN_KEEP
     }
 
     public String formatText() {

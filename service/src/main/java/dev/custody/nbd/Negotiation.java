@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -273,8 +274,36 @@ final class Negotiation implements Phase {
             if (option == Protocol.OPT_INFO) {
                 shard.gateway().describeDisk(export, connection.getClientAddress(), handleResult);
             } else {
-                shard.gateway().attachDisk(export, connection.getClientAddress(), subject, handleResult);
+                shard.gateway()
+                        .attachDisk(
+                                export,
+                                connection.getClientAddress(),
+                                subject,
+                                result -> retainBackups(result, features, handleResult));
             }
+        });
+    }
+
+    /** Runs on the shard's loop. */
+    private static void retainBackups(AttachResult result, Features features, Consumer<AttachResult> callback) {
+        if (!(result instanceof AttachResult.Attached(var handle))) {
+            callback.accept(result);
+            return;
+        }
+        String sinceBackupId = features.metaContexts().stream()
+                .map(MetaContext::sinceBackupId)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+        handle.retainBackups(sinceBackupId, areStored -> {
+            if (!areStored) {
+                handle.closeHandle();
+            }
+            callback.accept(
+                    areStored
+                            ? result
+                            : new AttachResult.Refused(
+                                    "the backup, or the earlier one of its bitmap, has been deleted"));
         });
     }
 
@@ -298,7 +327,7 @@ final class Negotiation implements Phase {
             sendAnswer(answer);
             return;
         }
-        shard.loop().execute(handle::retainBackup);
+
         connection.addEndListener(hasReceivedDisconnect ->
                 shard.loop().execute(hasReceivedDisconnect ? handle::closeHandle : handle::abortHandle));
         channel.closeFuture().addListener(_ -> shard.loop().execute(connection::recordEnd));

@@ -982,11 +982,11 @@ components:
       type: object
       properties:
         kind: {$ref: '#/components/schemas/SpecEffect.Kind'}
-        name: {description: A disk or a server, type: string}
+        name: {description: A disk or a server or the former keep, type: string}
         detail: {type: string}
     SpecEffect.Kind:
       type: string
-      enum: [remove_disk, copy_disk, restart_server, stop_server]
+      enum: [remove_disk, copy_disk, restart_server, stop_server, shorten_keep]
     AttachmentList:
       type: object
       properties:
@@ -1097,6 +1097,7 @@ components:
           format: int64
         group_deleted: {type: boolean, description: Whether the backup's group is known to be deleted. Any group of that name is then another}
         quiesced: {type: [boolean, 'null'], description: Whether all servers were frozen for this point. Null unless that was requested}
+        deletion_pending: {type: boolean, description: Whether a request has deleted this copy of a scheduled point. It stays for 24 hours}
     LostRange:
       type: object
       properties:

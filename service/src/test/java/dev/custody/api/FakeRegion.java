@@ -165,6 +165,7 @@ final class FakeRegion implements Region, GroupClient {
                 endIndex < group.backups.size(),
                 Map.of(),
                 LOG_INDEX,
+                List.of(),
                 List.of());
     }
 
@@ -207,6 +208,7 @@ final class FakeRegion implements Region, GroupClient {
                         "",
                         new Attachment(2, group.spec.listDisks().getFirst().sizeBytes(), 0, attach.backupId()),
                         0);
+            case GroupRequest.ListAllocation list when list.isClaim() -> new GroupReply.Allocation(null, List.of(), 0);
             case GroupRequest.ReadAllocated read -> group.readAllocated.apply(read.offset());
             default -> throw new AssertionError("unexpected " + request);
         };

@@ -309,6 +309,6 @@ public final class InMemoryGroup {
                 RequestRates.NONE,
                 List.of());
         return new GroupReply.Detail(
-                status, spec, List.of(), List.of(), List.of(backup), false, Map.of(), 0, List.of());
+                status, spec, List.of(), List.of(), List.of(backup), false, Map.of(), 0, List.of(), List.of());
     }
 }

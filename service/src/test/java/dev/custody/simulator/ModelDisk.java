@@ -39,8 +39,9 @@ final class ModelDisk {
         handle = ((AttachResult.Attached) result).handle();
     }
 
-    void retainBackup() {
-        loop.execute(handle::retainBackup);
+    void retainBackups(String sinceBackupId) {
+        Boolean areStored = awaitCallback(callback -> handle.retainBackups(sinceBackupId, callback));
+        assertThat(areStored).isTrue();
     }
 
     void close() {

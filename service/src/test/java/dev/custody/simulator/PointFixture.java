@@ -21,6 +21,7 @@ final class PointFixture {
     final Site south;
     final List<Site> sites;
     final ModelDisk disk;
+    private long skippedMillis;
 
     PointFixture(Duration retention) {
         this(retention, DISK_BYTES);
@@ -68,7 +69,12 @@ final class PointFixture {
         new ModelDisk(site, GROUP_NAME, point.id(), point.content()).checkAll();
     }
 
+    long getSkippedMillis() {
+        return skippedMillis;
+    }
+
     void skipTime(Duration duration) {
+        skippedMillis += duration.toMillis();
         pair.changeClocks(loop -> loop.skipTime(duration));
     }
 }

@@ -14,13 +14,13 @@ import dev.custody.model.RecoveryPointStatus.Condition;
 import dev.custody.model.RefusalReason;
 import dev.custody.simulator.PointFixture.Point;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PointThinningTest {
-    private final PointFixture fixture = new PointFixture(Duration.ofHours(2));
+    private final PointFixture fixture = new PointFixture(Duration.ofDays(7));
     private final PairFixture pair = fixture.pair;
     private final Site north = fixture.north;
     private final long reserveBytes =
@@ -31,16 +31,27 @@ class PointThinningTest {
         String oldestId = fixture.listIds(north).getFirst();
         Point held = fixture.writePoint();
         completeJob(north, JobAction.HOLD_BACKUP, JobTarget.selectBackup(held.id()));
+        Point thinned = fixture.writePoint();
+        fixture.writePoint();
+        List<String> oldIds = fixture.listIds(north);
+        fixture.skipTime(Duration.ofDays(2));
         fixture.writePoint();
         Point clean = fixture.writePoint();
-        fixture.skipTime(Duration.ofHours(1));
-        Point newest = overwriteDisk(4);
+        fixture.writePoint();
+        fixture.skipTime(Duration.ofHours(3));
+        overwriteDisk(4);
+        List<String> recentIds = fixture.listIds(north).stream()
+                .filter(id -> !oldIds.contains(id))
+                .toList();
         north.region().placeGroup("other");
         north.awaitReply("other", new GroupRequest.ApplySpec(Deployment.createSpec("other", 60_000, false), false));
 
         setAvailableBytes(north, reserveBytes * 4 / 10);
 
-        assertThat(fixture.listIds(north)).containsExactly(oldestId, held.id(), clean.id(), newest.id());
+        assertThat(fixture.listIds(north))
+                .contains(oldestId, held.id(), clean.id())
+                .containsAll(recentIds)
+                .doesNotContain(thinned.id());
         assertThat(fixture.disk.tryWrite()).isEqualTo(DiskError.NO_SPACE);
         assertThat(new ModelDisk(north, "other", null, new byte[0]).tryWrite()).isNull();
         assertThat(getCondition(north)).isEqualTo(Condition.REFUSING_WRITES);
@@ -62,6 +73,7 @@ class PointThinningTest {
     @Test
     void thinsASmallHistoryOnlyJustBeforeWritesWouldFail() {
         IntStream.range(0, 4).forEach(_ -> fixture.writePoint());
+        fixture.skipTime(Duration.ofHours(25));
         List<String> pointIds = fixture.listIds(north);
 
         setAvailableBytes(north, reserveBytes * 4 / 10);
@@ -72,9 +84,14 @@ class PointThinningTest {
 
     @Test
     void freesSpaceForWritesThatExceedTheVolume() {
-        limitCapacity(north, 3 * reserveBytes);
+        int passCount = (int) (2 * reserveBytes / DISK_BYTES);
+        limitCapacity(north, 7 * reserveBytes);
 
-        overwriteDisk((int) (4 * reserveBytes / DISK_BYTES));
+        for (int day = 0; day < 3; day++) {
+            overwriteDisk(passCount);
+            fixture.skipTime(Duration.ofHours(25));
+        }
+        overwriteDisk(passCount);
 
         assertThat(getCondition(north)).isEqualTo(Condition.THINNED);
         assertThat(fixture.listIds(north)).hasSizeGreaterThan(3);
@@ -83,12 +100,13 @@ class PointThinningTest {
     @Test
     void freesSpaceForAResync() {
         Point fork = overwriteDisk(12);
-        fixture.skipTime(Duration.ofMinutes(2));
+        fixture.skipTime(Duration.ofHours(25));
         pair.cutLink();
         fixture.south.forceTakeover(GROUP_NAME);
         new ModelDisk(fixture.south, GROUP_NAME, null, fork.content()).writeDenseRange(0, DISK_BYTES);
-        pair.link.healPartitions();
         limitCapacity(north, reserveBytes + DISK_BYTES / 2);
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        pair.link.healPartitions();
 
         completeJob(north, JobAction.RESYNC, JobTarget.NONE);
 
@@ -97,23 +115,21 @@ class PointThinningTest {
 
     /** The point after the overwrite still needs the blocks of the one that is removed. */
     @Test
-    @ExpectedToFail(
-            value = "a resync counts an upper bound on what thinning frees",
-            withExceptions = AssertionError.class)
     void refusesOrCompletesAResyncForWhichThinningFreesNothing() {
         int diskBytes = 8 << 20;
-        var large = new PointFixture(Duration.ofHours(2), diskBytes);
-        Point fork = large.writePoint(large.north, large.disk, diskBytes);
-        large.skipTime(Duration.ofMinutes(2));
+        var large = new PointFixture(Duration.ofDays(7), diskBytes);
+        large.writePoint(large.north, large.disk, diskBytes);
+        Point fork = large.writePoint();
+        large.skipTime(Duration.ofHours(25));
         large.pair.cutLink();
         large.south.forceTakeover(GROUP_NAME);
         new ModelDisk(large.south, GROUP_NAME, null, fork.content()).writeDenseRange(0, diskBytes * 3 / 4);
-        large.pair.link.healPartitions();
         limitCapacity(large.north, reserveBytes + diskBytes / 8);
+        large.pair.scheduler.runFor(Duration.ofSeconds(15));
+        large.pair.link.healPartitions();
 
         var result = large.north.runJob(GROUP_NAME, JobAction.RESYNC, false, JobTarget.NONE);
         large.pair.scheduler.runFor(Duration.ofMinutes(1));
-
         if (result.reason() != RefusalReason.INSUFFICIENT_SPACE) {
             assertThat(large.south.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.PROTECTED);
         }
@@ -126,6 +142,58 @@ class PointThinningTest {
         setAvailableBytes(fixture.south, reserveBytes * 4 / 10);
 
         assertThat(north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.STANDBY_FULL);
+    }
+
+    @Test
+    void keepsTheCleanPointOnVolumesThatWereAlreadyShort() {
+        setAvailableBytes(north, reserveBytes * 8 / 10);
+        fixture.skipTime(Duration.ofDays(2));
+        fixture.writePoint();
+        Point clean = fixture.writePoint();
+        fixture.skipTime(Duration.ofHours(2));
+        overwriteDisk(4);
+
+        setAvailableBytes(north, reserveBytes * 4 / 10);
+
+        fixture.checkContent(north, clean);
+    }
+
+    @Test
+    void keepsTheFirstAndTheLastPointOfEachDayOfALongOverwrite() {
+        List<String> expectedIds = new ArrayList<>(fixture.listIds(north));
+        for (int day = 0; day < 3; day++) {
+            fixture.skipTime(Duration.ofDays(1));
+            int earlierCount = fixture.listIds(north).size();
+            Point last = overwriteDisk(4);
+            expectedIds.addAll(List.of(fixture.listIds(north).get(earlierCount), last.id()));
+        }
+        fixture.skipTime(Duration.ofHours(25));
+
+        setAvailableBytes(north, 0);
+
+        assertThat(fixture.listIds(north)).isEqualTo(expectedIds);
+    }
+
+    @Test
+    void isWritableAndProtectedAfterTheRestoreOfASparedPoint() {
+        overwriteDisk(4);
+        Point clean = overwriteDisk(1);
+        overwriteDisk(4);
+        fixture.sites.forEach(site -> setAvailableBytes(site, reserveBytes * 4 / 10));
+        assertThat(fixture.disk.tryWrite()).isEqualTo(DiskError.NO_SPACE);
+        List<String> pointIds = fixture.listIds(north);
+
+        completeJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(clean.id()));
+
+        pair.awaitMirrored();
+        fixture.disk.close();
+        north.clearAttachments(GROUP_NAME);
+        var restored = new ModelDisk(north, GROUP_NAME, null, clean.content());
+        restored.writeDenseRange(0, DISK_BYTES / 2);
+        pair.awaitMirrored();
+        fixture.sites.forEach(site -> assertThat(fixture.listIds(site)).containsAll(pointIds));
+        fixture.south.forceTakeover(GROUP_NAME);
+        new ModelDisk(fixture.south, GROUP_NAME, null, restored.copyContent()).checkAll();
     }
 
     private Point overwriteDisk(int passCount) {

@@ -141,7 +141,8 @@ final class ReleasedBackupFiguresTest {
                 0,
                 null,
                 false,
-                null);
+                null,
+                false);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

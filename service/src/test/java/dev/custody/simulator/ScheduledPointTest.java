@@ -143,7 +143,7 @@ class ScheduledPointTest {
         Point newest = fixture.writePoint();
         fixture.skipTime(Duration.ofMinutes(59));
         var reader = new ModelDisk(north, GROUP_NAME, point.id(), point.content());
-        reader.retainBackup();
+        reader.retainBackups(null);
 
         pair.scheduler.runFor(Duration.ofMinutes(2));
         assertThat(pair.findPrimary(north))

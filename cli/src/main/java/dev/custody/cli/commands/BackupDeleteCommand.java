@@ -132,7 +132,8 @@ final class BackupDeleteCommand extends BulkBackupCommand {
         boolean hasOtherCopy = cluster.queryRegions(other -> other.findBackup(backupId)).responses().values().stream()
                 .flatMap(Optional::stream)
                 .anyMatch(copy -> !copy.storedIn().equals(region.getRegionName())
-                        && copy.lostRanges().isEmpty());
+                        && copy.lostRanges().isEmpty()
+                        && !copy.deletionPending());
         // A retry keeps the first submission's condition, although the other copy may have come or gone since.
         boolean requiresPeerCopy =
                 conflictsWithKnownJob(region, selectCopy(hasOtherCopy)) ? !hasOtherCopy : hasOtherCopy;

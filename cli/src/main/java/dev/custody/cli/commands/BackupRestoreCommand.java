@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import dev.custody.api.model.BackupView;
+import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
@@ -9,11 +10,13 @@ import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.RestoreChanges;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -112,8 +115,20 @@ final class BackupRestoreCommand extends BackupJobCommand {
     }
 
     private void confirmRestore(ApiClient region) {
-        confirmChange("Stop the servers of %s in %s, and replace its disks with backup %s?"
-                .formatted(getGroupName(), region.getRegionName(), backupId));
+        if (!changeOptions.confirmed && !changeOptions.dryRun) {
+            confirmChange("Stop the servers of %s in %s, and replace its disks with backup %s%s?"
+                    .formatted(getGroupName(), region.getRegionName(), backupId, describeChanges(region)));
+        }
+    }
+
+    private String describeChanges(ApiClient region) {
+        Optional<GroupSpec> present = region.findGroup(getGroupName()).map(GroupDetail::spec);
+        return region.findBackup(backupId)
+                .or(() -> getClient().queryRegions(other -> other.findBackup(backupId)).responses().values().stream()
+                        .flatMap(Optional::stream)
+                        .findFirst())
+                .flatMap(backup -> present.map(spec -> new RestoreChanges(spec, backup.spec()).formatSuffix()))
+                .orElse("");
     }
 
     /** A side that has superseded its peer restores during a cut too. Only this command can then see a takeover that overlaps the job. */

@@ -88,7 +88,8 @@ class BackupExporterTest {
                         null,
                         null,
                         false,
-                        null));
+                        null,
+                        false));
         node.setHandler(formatContentPath("empty"), _ -> {
             ByteArrayOutputStream stream = new ByteArrayOutputStream();
             new SparseStreamWriter(stream, 1L << 30).writeEnd();

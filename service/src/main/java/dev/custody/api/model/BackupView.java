@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param heldUntilMillis the earliest end of a hold that no request can end; null without one
  * @param groupDeleted whether the backup's group is known to be deleted, so that any group of that name is another
  * @param quiesced whether all servers were frozen for this point; null unless that was requested
+ * @param deletionPending whether a request has deleted this copy of a scheduled point, which stays for 24 hours
  */
 public record BackupView(
         String id,
@@ -52,7 +53,8 @@ public record BackupView(
         @Nullable String forkId,
         @Nullable Long heldUntilMillis,
         boolean groupDeleted,
-        @Nullable Boolean quiesced) {
+        @Nullable Boolean quiesced,
+        boolean deletionPending) {
     /** Orders a backup's copies for reading: by their known losses, and then the original first. */
     public static final Comparator<BackupView> PREFERRED_FIRST = Comparator.comparingLong((BackupView copy) ->
                     copy.lostRanges.stream().mapToLong(LostRange::lengthBytes).sum())
@@ -91,11 +93,16 @@ public record BackupView(
                 forkId,
                 heldUntilMillis,
                 groupDeleted,
-                quiesced);
+                quiesced,
+                deletionPending);
     }
 
     public static BackupView describeBackup(
-            Backup backup, String regionName, Map<String, String> groupLabels, boolean groupDeleted) {
+            Backup backup,
+            String regionName,
+            Map<String, String> groupLabels,
+            boolean groupDeleted,
+            boolean deletionPending) {
         return new BackupView(
                 backup.id(),
                 backup.group(),
@@ -123,6 +130,7 @@ public record BackupView(
                 backup.fork() == null ? null : Names.formatForkId(backup.id()),
                 backup.holdRecord().isLocked() ? backup.holdRecord().lockEndMillis() : null,
                 groupDeleted,
-                backup.quiesced());
+                backup.quiesced(),
+                deletionPending);
     }
 }

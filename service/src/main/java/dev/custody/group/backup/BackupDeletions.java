@@ -127,7 +127,7 @@ public final class BackupDeletions {
         }
         boolean isDamaged = !backup.label().lostRanges().isEmpty();
         return new BackupReply.CopyStatus(
-                !isDamaged && !pendingBackupIds.contains(backupId),
+                !isDamaged && !backup.awaitsDeletion() && !pendingBackupIds.contains(backupId),
                 isDamaged,
                 rules.checkBackupUnused(backupId) != null,
                 null);

@@ -14,7 +14,7 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
 import dev.custody.model.Backup;
-import dev.custody.model.PointSchedule;
+import dev.custody.model.FeatureLevels;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -77,7 +77,13 @@ final class BackupExpiry {
 
     void logClock() {
         context.propose(new GroupCommand.AdvanceRetentionClock(
-                readClockMillis(), context.getLoop().getWallClockMillis()));
+                readClockMillis(),
+                context.getLoop().getWallClockMillis(),
+                hasSecondLevel() ? FeatureLevels.SECOND : null));
+    }
+
+    private boolean hasSecondLevel() {
+        return context.getRegions().featureLevel() >= FeatureLevels.SECOND;
     }
 
     private RetentionClock getClock() {
@@ -86,13 +92,15 @@ final class BackupExpiry {
 
     private boolean isClockDue() {
         GroupState state = context.getProposed();
-        List<PointSchedule> schedules = state.getPoints().listSchedules();
+        boolean hasScheduleEnded = state.getPoints().hasScheduleEnded();
         RetentionClock.Shortage shortage = getClock().findShortage();
         long nowMillis = readClockMillis();
         return getClock().isChangedBy(state.getPoints().listLatestSchedules())
+                || (!getClock().hasSecondLevel() && !state.listBackups().isEmpty() && hasSecondLevel())
+                || isTimerDue(state.getBackups().getReaderClaims().findFirstEndMillis(), false, nowMillis)
                 || (shortage != null && shortage.endMillis() <= nowMillis)
                 || state.listBackups().stream()
-                        .anyMatch(backup -> needsClockEntry(backup, schedules.isEmpty(), nowMillis));
+                        .anyMatch(backup -> needsClockEntry(backup, hasScheduleEnded, nowMillis));
     }
 
     private boolean needsClockEntry(StoredBackup backup, boolean hasScheduleEnded, long nowMillis) {

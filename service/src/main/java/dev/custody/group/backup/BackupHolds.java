@@ -136,15 +136,20 @@ public final class BackupHolds {
         context.propose(new GroupCommand.ConfirmHoldRecords(List.copyOf(records.keySet())));
     }
 
-    /** Releases before 0.4.0 repeated such holds in every custody report, and kept no record of their arrival. */
+    /** Releases before 0.4.0 repeated such holds and unholds in every custody report, and kept no record of their arrival. */
     private void convertEarlierHolds() {
         for (StoredBackup backup : context.getProposed().listBackups()) {
             Backup label = backup.label();
-            if (label.held()
-                    && label.holdRecord().versions().isEmpty()
+            if (label.holdRecord().versions().isEmpty()
                     && (context.getProposed().getBackups().wasLastHoldRequestForAllCopies(label.id())
-                            || isBeingCopied(label))) {
-                context.propose(new GroupCommand.ShareHold(label.id(), createChange(label, true)));
+                            || (label.held() && isBeingCopied(label)))) {
+                context.propose(new GroupCommand.ShareHold(
+                        label.id(),
+                        label.holdRecord()
+                                .withChange(
+                                        context.getRegions().localRegion(),
+                                        label.held(),
+                                        HoldRecord.CONVERTED_VERSION)));
             }
         }
     }

@@ -56,7 +56,8 @@ public final class CloneRequests implements GapGuard {
         }
         switch (request) {
             case GroupRequest.Read read -> runUnderLease(() -> read(read, respond, retryLater));
-            case GroupRequest.ListAllocation list -> runUnderLease(() -> listAllocation(list, respond, retryLater));
+            case GroupRequest.ListAllocation list
+            when !list.isClaim() -> runUnderLease(() -> listAllocation(list, respond, retryLater));
             default -> handler.handleRequest(request, respond, retryLater);
         }
     }

@@ -16,6 +16,7 @@ import dev.custody.group.state.RecoveryPoints;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.UUID;
@@ -87,7 +88,8 @@ public final class PointCreation {
                         action.localOnly(),
                         action.localOnly() ? null : generateSnapshotId(),
                         null,
-                        action.quiesce() ? freezeFailure == null : null));
+                        action.quiesce() ? freezeFailure == null : null,
+                        findResumedTerm()));
     }
 
     /** Keeps the present state, from which the next entry removes disks. Returns the backup's ID. */
@@ -100,9 +102,10 @@ public final class PointCreation {
                 context.getLoop().getWallClockMillis(),
                 Backup.DELETED_GROUP_RETENTION.toMillis(),
                 false,
-                generateSnapshotId(),
+                context.generateId(),
                 new GroupCommand.CreateRecoveryPoint.Requester(requestId, operator),
-                null));
+                null,
+                findResumedTerm()));
         return backupId;
     }
 
@@ -171,7 +174,8 @@ public final class PointCreation {
                 false,
                 generateSnapshotId(),
                 null,
-                quiesced));
+                quiesced,
+                findResumedTerm()));
     }
 
     /** An unchanged group needs a point only to replace one whose deletion has been requested. */
@@ -192,6 +196,12 @@ public final class PointCreation {
     private boolean hasPeriodEnded(long earlierMillis, long timeMillis) {
         return context.getProposed().getPoints().listSchedules().stream()
                 .anyMatch(schedule -> schedule.separatesTimes(context.getGroupName(), earlierMillis, timeMillis));
+    }
+
+    private @Nullable Long findResumedTerm() {
+        return context.getRegions().featureLevel() < FeatureLevels.SECOND
+                ? null
+                : Math.max(context.getRecoveryTerm(), context.getResumption().resumedTerm());
     }
 
     /** Returns null while the mirror is behind. The point is then copied later. */

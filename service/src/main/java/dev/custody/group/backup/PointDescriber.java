@@ -3,6 +3,7 @@ package dev.custody.group.backup;
 import dev.custody.group.primary.PointSpace;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.BackupCopies;
+import dev.custody.group.state.BackupTable;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RecoveryPoints;
 import dev.custody.group.state.RetentionClock;
@@ -52,7 +53,7 @@ public final class PointDescriber {
 
     /**
      * Returns the label with an upper bound on the changes since the previous point, because a group can have too many points to
-     * read their indexes. A scheduled point also gets its retention.
+     * read their indexes. A scheduled point also gets its retention, which a reader's claim extends.
      */
     public Backup describePoint(StoredBackup point) {
         long previousLayerId = context.getCommitted().getPoints().findPreviousLayerId(point);
@@ -65,7 +66,9 @@ public final class PointDescriber {
     }
 
     private @Nullable Long findRetentionMillis(StoredBackup point) {
-        long expiryMillis = context.getCommitted().getBackups().getClock().computeExpiryMillis(point);
+        BackupTable backups = context.getCommitted().getBackups();
+        long expiryMillis = backups.getReaderClaims().getClaims(point.label().id()).values().stream()
+                .reduce(backups.getClock().computeExpiryMillis(point), Math::max);
         long ageMillis = context.getLoop().getWallClockMillis() - point.label().sealTimeMillis();
         return expiryMillis == RetentionClock.NEVER ? null : ageMillis + expiryMillis - expiry.readClockMillis();
     }

@@ -21,10 +21,28 @@ public record PointSelection(PrimaryContext context, long timeMillis) {
     /** Returns null after refusing {@code run}. With {@code isSideAmbiguous}, the peer's side of a split has a candidate too. */
     public @Nullable String selectOrRefuse(AttemptRun run, boolean isSideAmbiguous) {
         RecoveryPoints points = context.getProposed().getPoints();
-        List<StoredBackup> ancestors =
-                points.listPoints().stream().filter(points::isAncestor).toList();
+        RecoveryPoints.Ancestry ancestry = points.traceAncestry();
+        List<StoredBackup> ancestors = ancestry.ancestors();
         List<StoredBackup> earlier =
                 ancestors.stream().filter(this::isEarlyEnough).toList();
+        List<StoredBackup> undecided = ancestry.undecided().stream()
+                .filter(point -> isEarlyEnough(point)
+                        && (earlier.isEmpty()
+                                || point.getPosition()
+                                                .compareTo(earlier.getLast().getPosition())
+                                        > 0))
+                .toList();
+        if (!undecided.isEmpty()) {
+            refuseRun(
+                    run,
+                    RefusalReason.AMBIGUOUS_RECOVERY_POINT,
+                    "{local} cannot tell whether the disks of {group} descend from its last points before %s, because it lacks the points of many later epochs",
+                    Stream.concat(
+                                    undecided.stream(),
+                                    earlier.reversed().stream().limit(1))
+                            .toList());
+            return null;
+        }
         if (earlier.isEmpty()) {
             refuseRun(
                     run,

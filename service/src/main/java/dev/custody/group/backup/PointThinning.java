@@ -10,6 +10,7 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RecoveryPoints;
 import dev.custody.group.state.RetentionClock;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.group.state.ThinningRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes scheduled points while space is short, as many as {@link PointSpace} says. A mass overwrite causes a shortage, so the
- * newest point that is an hour older than it stays, like the oldest and the newest of all.
+ * Removes scheduled points while space is short, as many as {@link PointSpace} says, among those that {@link ThinningRules} allows.
+ * A mass overwrite may have caused the shortage, so a thinning also postpones the expiry of the newest point that is an hour old.
  */
 final class PointThinning {
     private static final long CLEAN_POINT_AGE_MILLIS = Duration.ofHours(1).toMillis();
@@ -33,9 +34,6 @@ final class PointThinning {
     private final GroupMirror mirror;
     private final BackupExpiry expiry;
 
-    /** Null while space is not short. */
-    private @Nullable List<String> keptIds;
-
     PointThinning(PrimaryContext context, GroupMirror mirror, BackupExpiry expiry) {
         this.context = context;
         this.mirror = mirror;
@@ -44,12 +42,9 @@ final class PointThinning {
 
     void advance() {
         if (!context.getSpace().isShort()) {
-            keptIds = null;
             return;
         }
-        if (keptIds == null) {
-            keptIds = selectKeptIds();
-        }
+        List<String> keptIds = selectKeptIds();
         List<String> removedIds = selectRemovedIds(keptIds);
         if (removedIds.isEmpty()) {
             return;
@@ -97,13 +92,15 @@ final class PointThinning {
 
     /** Keeps evenly spaced points of the list, so each period of the schedule loses the same share. */
     private List<String> selectRemovedIds(List<String> exemptIds) {
-        List<String> candidateIds = context.getProposed().getPoints().listThinnablePoints().stream()
-                .map(point -> point.label().id())
-                .filter(pointId -> !exemptIds.contains(pointId)
-                        && !context.getBackupReaders().mayHaveReader(pointId)
-                        && !new BackupRetention(context).isAwaitedByRequest(pointId)
-                        && new ChangeRules(context).checkBackupUnused(pointId) == null)
-                .toList();
+        List<String> candidateIds = new ThinningRules(context.getProposed().getPoints())
+                .listThinnableSequences(expiry.readClockMillis()).stream()
+                        .flatMap(List::stream)
+                        .map(point -> point.label().id())
+                        .filter(pointId -> !exemptIds.contains(pointId)
+                                && !context.getBackupReaders().mayHaveReader(pointId)
+                                && !new BackupRetention(context).isAwaitedByRequest(pointId)
+                                && new ChangeRules(context).checkBackupUnused(pointId) == null)
+                        .toList();
         int count = candidateIds.size();
         int keptCount = count == 0 ? 0 : Math.min(count, new PointSpace(context).computeMaxThinnableCount());
         return IntStream.range(0, count)

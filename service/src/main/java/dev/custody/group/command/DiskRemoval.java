@@ -7,6 +7,7 @@ import dev.custody.group.backup.PointCreation;
 import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
+import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
@@ -74,10 +75,10 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
             return null;
         }
         var rules = new ChangeRules(context);
-        Refusal refusal = rules.checkNotFlagged();
-        return refusal != null
-                ? refusal
-                : rules.checkRecoveryPoint(context.getProposedEpoch(), Backup.Cause.REMOVE_DISKS);
+        return Refusal.findFirst(
+                rules::checkNotFlagged,
+                () -> rules.checkRecoveryPoint(context.getProposedEpoch(), Backup.Cause.REMOVE_DISKS),
+                new StateLimits(context)::checkNewSnapshot);
     }
 
     private boolean mayHaveFormerClient(int diskNumber) {

@@ -145,7 +145,7 @@ public final class GroupActions {
         String sourceId = target.backupId();
         if (target.backupInPeer() && context.getProposed().findBackupOrFork(requireNonNull(sourceId)) == null) {
             run.runAction(new PeerSteps.RestoreAfterCopyAction(
-                    context, mirror, clientCheck, sourceId, force, () -> runChange(run, target, force)));
+                    context, mirror, servers, clientCheck, sourceId, force, () -> runChange(run, target, force)));
         } else if (run.isAllowed(() -> checkChange(run.action(), sourceId))) {
             run.runAction(createAction(run, target, force));
         }

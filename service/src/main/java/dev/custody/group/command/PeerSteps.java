@@ -11,19 +11,24 @@ import dev.custody.group.primary.ChangeRules;
 import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.RequestTable;
+import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
+import dev.custody.mirror.Layout;
 import dev.custody.model.CommandResult;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.PlannedCustody;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.RestoreChanges;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +71,7 @@ public final class PeerSteps {
     record RestoreAfterCopyAction(
             PrimaryContext context,
             GroupMirror mirror,
+            ServerControl servers,
             UnmanagedClientCheck clientCheck,
             String backupId,
             boolean force,
@@ -82,21 +88,26 @@ public final class PeerSteps {
                 if (context.getProposed().findBackupOrFork(backupId) != null) {
                     restore.run();
                 } else if (run.attempt().dryRun() && reply != null && reply.result() == null) {
-                    predictRestore(run);
+                    predictRestore(run, reply.spec());
                 } else if (!run.answerIfClosed()) {
                     run.refuseIfPresent(refuseMissingCopy(reply));
                 }
             });
         }
 
-        private void predictRestore(AttemptRun run) {
+        private void predictRestore(AttemptRun run, @Nullable GroupSpec spec) {
             var limits = new StateLimits(context);
+            Layout layout = context.getProposed().getChain().getLayout();
             String message = "backup %s is copied from %s, and then restored"
-                    .formatted(backupId, context.getRegions().peerRegion());
+                            .formatted(backupId, context.getRegions().peerRegion())
+                    + (spec == null || layout == null ? "" : new RestoreChanges(layout.spec(), spec).formatSuffix());
             mirror.awaitFreshReport(null, report -> {
                 if (run.isAllowed(
                         () -> limits.checkChange(run.action()),
                         limits::checkCopyAndRestore,
+                        () -> spec == null
+                                ? null
+                                : new ServerCheck(servers.describeHosts()).checkAppliedSpec(spec, null),
                         () -> new ChangeRules(context).checkRestoreAgainstPeer(report))) {
                     clientCheck.runWithoutClients(
                             run, force, () -> run.finishAsDone(message, GroupCommand.CloseAttempt::new));
@@ -159,7 +170,10 @@ public final class PeerSteps {
     /** The peer's side: runs the copy like an operator's, under an ID that a repeated question and a retried restore join. */
     public BackupReply answerCopyQuestion(BackupQuestion.CopyForRestore question) {
         if (question.dryRun()) {
-            return new BackupReply.CopyResult(predictRefusal(question));
+            StoredBackup backup = context.getProposed().findBackupOrFork(question.backupId());
+            return new BackupReply.CopyResult(
+                    predictRefusal(question),
+                    backup == null ? null : backup.layout().spec());
         }
         String requestId = UUID.nameUUIDFromBytes(("copy for restore:" + question.restoreRequestId()).getBytes(UTF_8))
                 .toString();
@@ -174,7 +188,8 @@ public final class PeerSteps {
                                 && entry.answersAttempt(attempt.number())
                                 && entry.result().outcome() != Outcome.RUNNING
                         ? entry.result()
-                        : null);
+                        : null,
+                null);
     }
 
     private @Nullable CommandResult predictRefusal(BackupQuestion.CopyForRestore question) {

@@ -1,5 +1,7 @@
 package dev.custody.group.command;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
 import dev.custody.group.peer.GroupMirror;
@@ -17,14 +19,16 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.CommandResult;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RestoreChanges;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces an active group's disks and spec with those of {@code backup}.
+ * Replaces an active group's disks and servers with those of {@code backup}. The rest of the spec stays.
  *
  * @param force ignores unmanaged clients
  * @param isPeerOptional whether the restore proceeds if the peer does not answer at its start
@@ -50,7 +54,9 @@ record RestoreInPlaceAction(
                         Names.removeForkSuffix(backup.label().id())),
                 () -> rules.checkBackupHasDisks(backup),
                 () -> rules.checkOwnership(expectedEpoch),
-                new StateLimits(context)::checkNewBackup);
+                new StateLimits(context)::checkNewBackup,
+                () -> new ServerCheck(servers.describeHosts())
+                        .checkAppliedSpec(backup.layout().spec(), null));
     }
 
     /** The first checks of the peer and the clients avoid stopping the servers for a restore that will be refused. */
@@ -103,19 +109,40 @@ record RestoreInPlaceAction(
         if (!run.attempt().dryRun()) {
             UnmanagedClientCheck.clearUnguardedWriters(context, closedConnectionIds);
         }
+        Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
+
         String message =
                 "restored from backup %s at epoch %d".formatted(backup.label().formatSource(), epoch)
+                        + new RestoreChanges(layout.spec(), backup.layout().spec()).formatSuffix()
                         + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
                         + BackupLosses.describeLosses(backup)
                         + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
                         + CommandResults.describeUnstopped(unstoppedServers);
+        boolean keepsPolicy = context.getRegions().featureLevel() >= FeatureLevels.SECOND;
         // A comparison pairs disks by number, and a group that was created again may number them differently.
-        Layout layout = context.getProposed().getChain().getLayout();
-        boolean isComparable = layout == null || layout.hasSameDiskNumbers(backup.layout());
+        boolean isComparable = layout.hasSameDiskNumbers(backup.layout());
         String region = context.getRegions().localRegion();
         run.finish(
                 new CommandResult(Outcome.DONE, null, message, epoch, null, newBackupId),
                 entry -> new GroupCommand.RestoreInPlace(
-                        entry, backupId, context.generateId(), region, isComparable, true, true));
+                        entry,
+                        backupId,
+                        context.generateId(),
+                        region,
+                        isComparable,
+                        true,
+                        true,
+                        keepsPolicy ? true : null));
+        if (run.attempt().dryRun()) {
+            return;
+        }
+        long timeMillis = context.getLoop().getWallClockMillis();
+        if (!keepsPolicy) {
+            context.propose(new GroupCommand.ChangeSpec(
+                    layout.withServersOf(backup.layout()).spec(), timeMillis, null, null));
+        } else if (backup.label().cause().isRecoveryPoint()) {
+            // The standby can take a snapshot that equals the point from its own copy.
+            context.propose(new GroupCommand.TakeSnapshot(context.generateId(), timeMillis));
+        }
     }
 }

@@ -7,9 +7,13 @@ import dev.custody.group.primary.ServerControl;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.PointSchedule;
+import dev.custody.model.ScheduleChange;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.SpecEffect;
+import dev.custody.model.Units;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +21,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Predicts what a change of an active group's spec does to its disks and its running servers. */
+/** Predicts what a change of an active group's spec does to its disks, its running servers and its recovery points. */
 record SpecEffects(PrimaryContext context, ServerControl servers) {
     List<SpecEffect> listEffects(GroupSpec newSpec) {
         GroupState state = context.getProposed();
@@ -35,7 +39,25 @@ record SpecEffects(PrimaryContext context, ServerControl servers) {
                 .filter(server -> server.driver() != null && runningNames.contains(server.name()))
                 .flatMap(server -> Stream.ofNullable(findServerEffect(server, newSpec.findServer(server.name()))))
                 .forEach(effects::add);
+        if (context.getRegions().featureLevel() >= FeatureLevels.SECOND) {
+            effects.addAll(listKeepEffects(new ScheduleChange(layout.listLatestSchedules(), newSpec.recoveryPoints())));
+        }
         return effects;
+    }
+
+    private static List<SpecEffect> listKeepEffects(ScheduleChange change) {
+        return change.before().stream()
+                .map(PointSchedule::keepMillis)
+                .distinct()
+                .filter(keepMillis -> change.reduceKeepMillis(keepMillis) < keepMillis)
+                .map(keepMillis -> new SpecEffect(
+                        SpecEffect.Kind.SHORTEN_KEEP,
+                        Units.formatExactDuration(keepMillis),
+                        "after %d hours, the existing recovery points with that keep are retained for only %s"
+                                .formatted(
+                                        PointSchedule.REMOVAL_DELAY.toHours(),
+                                        Units.formatExactDuration(change.reduceKeepMillis(keepMillis)))))
+                .toList();
     }
 
     private @Nullable SpecEffect findServerEffect(ServerSpec server, @Nullable ServerSpec changed) {

@@ -8,6 +8,9 @@ import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.PeerBranch;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.BackupQuestion;
+import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.CopyProgress;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
@@ -109,6 +112,21 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
         chunks.handleChunk(peerNode, chunk);
     }
 
+    /** Needs no space, so it also serves a standby that the overwrite before a restore has filled. */
+    public BackupReply adoptPoint(BackupQuestion.AdoptPoint question) {
+        GroupState state = context.getProposed();
+        StoredBackup point = state.findBackup(question.backupId());
+        boolean lacksPoint = point == null
+                || point.label().sealTimeMillis() != question.sealTimeMillis()
+                || !point.label().lostRanges().isEmpty();
+        if (!lacksPoint && state.getCustody().current().isStandby() && isAcceptable(question.delta(), false)) {
+            reserveLock.releaseLock();
+            context.propose(new GroupCommand.StageChunk(
+                    question.delta(), Blocks.END_ADDRESS, 0, question.target(), question.backupId()));
+        }
+        return new BackupReply.Adoption();
+    }
+
     public void stop() {
         chunks.stop();
         copyChunks.stop();
@@ -141,7 +159,7 @@ public final class DeltaReceiver implements ChunkReceiver.Target {
             Failpoint.BEFORE_DELTA_COMMIT.notifyHandler(context.getGroupId());
             reserveLock.releaseLock();
         }
-        return new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed());
+        return new GroupCommand.StageChunk(chunk.delta(), chunk.endAddress(), dataBytes, chunk.completed(), null);
     }
 
     @Override

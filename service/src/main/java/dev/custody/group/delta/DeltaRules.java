@@ -9,6 +9,7 @@ import dev.custody.group.state.GroupState;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.link.Precedence;
+import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +19,44 @@ record DeltaRules(PrimaryContext context, LongSupplier ageMillis, ZeroDeltas zer
 
     /** Returns whether the peer is a standby at a retained snapshot, with room for all unmirrored changes. */
     boolean canMirror(PeerReport report) {
+        if (!isPeerFollowing()) {
+            return false;
+        }
+        Retained removal = findRemovalSnapshot();
+        return hasRoomFor(
+                report,
+                removal != null
+                        ? removal.layerId()
+                        : context.getCommitted().getChain().getHeadLayerId());
+    }
+
+    /** Like {@link #canMirror}, whatever the peer's space. */
+    boolean isPeerFollowing() {
         GroupState state = context.getCommitted();
         PeerRecord peer = state.getCustody().peer();
         return peer != null
                 && peer.custody().isStandby()
                 && peer.custody().epoch() <= state.getCustody().current().epoch()
-                && canSend()
-                && hasRoomFor(report, state.getChain().getHeadLayerId());
+                && canSend();
+    }
+
+    /** Returns the oldest unsent snapshot that is the backup of removed disks. No delta may pass it, because the standby would erase them first. */
+    @Nullable
+    Retained findRemovalSnapshot() {
+        GroupState state = context.getCommitted();
+        Retained base = findBase();
+        if (base == null || base.snapshot().isInitial() || targetsBranch()) {
+            return null;
+        }
+        return state.getChain().listSnapshots().stream()
+                .filter(snapshot -> {
+                    Backup point = snapshot.layerId() > base.layerId()
+                            ? state.getPoints().findPointOf(snapshot)
+                            : null;
+                    return point != null && point.cause() == Backup.Cause.REMOVE_DISKS;
+                })
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns whether the peer has room for the changes up to {@code layerId}. {@link #canMirrorBranch} judges a branch's. */

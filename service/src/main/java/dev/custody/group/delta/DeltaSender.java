@@ -21,6 +21,7 @@ import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.Backup;
 import dev.custody.storage.Layers;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -50,6 +51,7 @@ public final class DeltaSender {
     private final PeerChannel channel;
     private final LongSupplier ageMillis;
     private final SourceDamage damage;
+    private final PointAdoption adoption;
     private final ChangeCounter deltaCounter;
     private final ChangeCounter fullCopyCounter;
 
@@ -82,6 +84,7 @@ public final class DeltaSender {
         this.budget = budget;
         this.channel = channel;
         this.damage = new SourceDamage(context);
+        this.adoption = new PointAdoption(context, channel);
         this.ageMillis = ageMillis;
         this.deltaCounter = new ChangeCounter(
                 context, () -> context.getCommitted().getChain().getOldest().layerId());
@@ -232,6 +235,10 @@ public final class DeltaSender {
         if (!canMirror(report)) {
             resetTransferStatistics();
         }
+        if (peerNode != null && awaitsAdoption()) {
+            closeTransfer();
+            return;
+        }
         if (report == null || peerNode == null || !(rules.canMirror(report) || rules.canMirrorBranch(report))) {
             closeTransfer();
             if (context.getCommitted().getCustody().isSplit()) {
@@ -300,6 +307,17 @@ public final class DeltaSender {
         slot.closeTransfer();
     }
 
+    private boolean awaitsAdoption() {
+        if (!context.getCommitted().getChain().hasUnacknowledgedSnapshot()
+                || !rules.isPeerFollowing()
+                || isPeerAtFork()) {
+            return false;
+        }
+        Retained removal = rules.findRemovalSnapshot();
+        return adoption.offerSnapshot(
+                requireNonNull(rules.findBase()), removal == null ? Long.MAX_VALUE : removal.layerId());
+    }
+
     /** The peer has adopted the staged part of {@code transfer}. One that has sent nothing gives way to a newer snapshot. */
     private void continueAfterSeal(DeltaTransfer transfer) {
         if (transfer.hasStartedChunk()) {
@@ -365,7 +383,7 @@ public final class DeltaSender {
         }
     }
 
-    /** Returns the oldest unsent snapshot that is a recovery point. A mirror that is behind passes over them. */
+    /** Returns the oldest unsent snapshot that is a recovery point. A mirror that is behind passes over all but those of removed disks. */
     private @Nullable Retained findNextPoint(PeerReport report, Retained base) {
         GroupState state = context.getCommitted();
         return state.getChain().listSnapshots().stream()
@@ -375,6 +393,8 @@ public final class DeltaSender {
                 .filter(snapshot -> rules.canMirrorPoints(report)
                         && !damage.isAbandoned(snapshot.layerId())
                         && rules.hasRoomFor(report, snapshot.layerId()))
+                .or(() -> Optional.ofNullable(rules.findRemovalSnapshot())
+                        .filter(snapshot -> !damage.isAbandoned(snapshot.layerId())))
                 .orElse(null);
     }
 

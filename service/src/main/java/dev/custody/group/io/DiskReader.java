@@ -61,8 +61,9 @@ public final class DiskReader {
         Layout layout = state.getChain().getLayout();
         if (request.backupId() != null) {
             StoredBackup backup = state.findBackupOrFork(request.backupId());
-            if (backup == null) {
-                StoredBackup owner = state.findBackup(Names.removeForkSuffix(request.backupId()));
+            // A lease cannot recall a removal that is already proposed.
+            if (backup == null || context.getProposed().findBackupOrFork(request.backupId()) == null) {
+                StoredBackup owner = context.getProposed().findBackup(Names.removeForkSuffix(request.backupId()));
                 return refuseAttach(
                         DiskError.UNKNOWN_BACKUP,
                         owner != null
@@ -130,9 +131,7 @@ public final class DiskReader {
 
     public void listAllocation(GroupRequest.ListAllocation request, Consumer<? super Allocation> respond) {
         context.getBackupReaders().renewLease(request.sinceBackupId());
-        if (request.length() == 0) {
-            context.getBackupReaders().renewLease(request.attachment().backupId());
-        }
+
         Long baseLayerId = findBaseLayerId(request.attachment(), request.sinceBackupId());
         if (baseLayerId == null) {
             respond.accept(new Allocation(DiskError.UNKNOWN_BACKUP, List.of(), 0));

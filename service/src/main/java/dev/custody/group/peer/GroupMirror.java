@@ -25,6 +25,7 @@ import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.mirror.PeerChannel;
 import dev.custody.mirror.PeerReport;
 import dev.custody.mirror.link.DeltaBacklog;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Names;
 import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
@@ -569,7 +570,10 @@ public final class GroupMirror {
             boolean hasLostEpoch = record.custody().epoch()
                     < context.getProposed().getCustody().getPeerEpoch();
             context.propose(new GroupCommand.ObservePeer(
-                    record, context.getLoop().getWallClockMillis(), isRolledBack || hasLostEpoch));
+                    record,
+                    context.getLoop().getWallClockMillis(),
+                    isRolledBack || hasLostEpoch,
+                    report.lacksPoint() && context.getRegions().featureLevel() >= FeatureLevels.SECOND ? true : null));
         }
         if (isRolledBack) {
             forkCheck.handleCurrentRecord(record);

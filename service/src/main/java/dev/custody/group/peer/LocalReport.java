@@ -126,7 +126,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 receiver.computeMaxFreeingDeltaBytes(),
                 new StateLimits(context).findHighUsage(),
                 isTakeoverPending(),
-                includesHosts ? state.getTimelines().findLatest() : null);
+                includesHosts ? state.getTimelines().findLatest() : null,
+                state.getCustody().current().isStandby() && state.getPoints().lacksNewestAncestor());
     }
 
     private boolean isTakeoverPending() {

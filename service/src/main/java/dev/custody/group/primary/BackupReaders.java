@@ -1,6 +1,8 @@
 package dev.custody.group.primary;
 
 import dev.custody.group.rpc.Attachment;
+import dev.custody.group.state.BackupTable;
+import dev.custody.group.state.ReaderClaims;
 import dev.custody.model.Names;
 import dev.custody.runtime.EventLoop;
 import java.util.HashMap;
@@ -8,17 +10,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leases that keep backups from expiry and thinning while clients read them. An attach or an empty query renews one. None is
- * logged, so a new primary assumes one for every backup.
+ * The leases that keep backups from expiry and thinning while clients read them. A lease covers the short gaps around the logged
+ * {@link ReaderClaims}, and replaces them below feature level 2. None is logged, so a new primary assumes one for every backup.
  */
 public final class BackupReaders {
     private static final long LEASE_MILLIS = 5 * Attachment.BACKUP_RENEWAL_INTERVAL.toMillis();
 
     private final EventLoop loop;
+    private final BackupTable backups;
     private final long termStartMillis;
     private final Map<String, Long> requestMillisByBackupId = new HashMap<>();
 
-    BackupReaders(EventLoop loop) {
+    BackupReaders(EventLoop loop, BackupTable backups) {
+        this.backups = backups;
         this.loop = loop;
         this.termStartMillis = loop.getMonotonicMillis();
     }
@@ -32,7 +36,8 @@ public final class BackupReaders {
     }
 
     public boolean mayHaveReader(String backupId) {
-        return !hasLeaseEnded(requestMillisByBackupId.getOrDefault(backupId, termStartMillis));
+        return !hasLeaseEnded(requestMillisByBackupId.getOrDefault(backupId, termStartMillis))
+                || !backups.getReaderClaims().getClaims(backupId).isEmpty();
     }
 
     private boolean hasLeaseEnded(long startMillis) {

@@ -4,6 +4,7 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RecoveryPoints;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
+import java.util.List;
 
 /**
  * Decides how a group's scheduled points give way to a shortage of space. A <em>large</em> history is thinned while the available
@@ -26,20 +27,39 @@ public record PointSpace(PrimaryContext context) {
 
     /** Returns whether the group must take no data, so that other groups can. A resync has reserved its space. */
     public boolean refusesGrowth() {
-        return context.getLog().getAvailableBytes() < context.getSpace().getReserveBytes() / 2
+        long availableBytes = context.getLog().getAvailableBytes();
+        long reserveBytes = context.getSpace().getReserveBytes();
+        return availableBytes < reserveBytes / 2
                 && !context.getCommitted().getCustody().atFork()
-                && hasLargeHistory();
+                && hasLargeHistory()
+                && (availableBytes < reserveBytes / RESERVE_TO_LARGE_HISTORY_RATIO || !hasLargeAbandonedHistory());
+    }
+
+    /** A restore has gone back past an overwrite, whose points no command can remove for a day. The group must be writable meanwhile. */
+    private boolean hasLargeAbandonedHistory() {
+        RecoveryPoints points = context.getCommitted().getPoints();
+        List<StoredBackup> newestFirst = points.listPoints().reversed();
+        StoredBackup abandoned = newestFirst.stream()
+                .filter(point -> point.isScheduled() && !points.isAncestor(point))
+                .findFirst()
+                .orElse(null);
+        return abandoned != null
+                && newestFirst.stream()
+                        .filter(point -> points.isAncestor(point) && abandoned.descendsFrom(point))
+                        .limit(1)
+                        .anyMatch(restored -> isLargeChange(restored.layerId(), abandoned.layerId()));
+    }
+
+    private boolean isLargeChange(long baseLayerId, long layerId) {
+        return ChangeSize.estimateChanges(context.getLayers(), baseLayerId, layerId)
+                        .dataBytes()
+                > context.getSpace().getReserveBytes() / RESERVE_TO_LARGE_HISTORY_RATIO;
     }
 
     private boolean hasLargeHistory() {
         GroupState state = context.getCommitted();
         StoredBackup oldest = state.getPoints().findOldestScheduled();
         return oldest != null
-                && ChangeSize.estimateChanges(
-                                        context.getLayers(),
-                                        oldest.layerId(),
-                                        state.getChain().getHeadLayerId())
-                                .dataBytes()
-                        > context.getSpace().getReserveBytes() / RESERVE_TO_LARGE_HISTORY_RATIO;
+                && isLargeChange(oldest.layerId(), state.getChain().getHeadLayerId());
     }
 }

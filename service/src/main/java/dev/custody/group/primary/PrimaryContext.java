@@ -80,7 +80,7 @@ public final class PrimaryContext {
         this.layers = layers;
         this.shard = shard;
         this.scans = scans;
-        this.backupReaders = new BackupReaders(shard.loop());
+        this.backupReaders = new BackupReaders(shard.loop(), proposed.getBackups());
         this.space = space;
         this.stateBudget = stateBudget;
         this.admission = writeAdmission;

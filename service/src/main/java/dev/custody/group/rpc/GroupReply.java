@@ -99,7 +99,7 @@ public sealed interface GroupReply {
             @Wire(500) List<String> startAfter)
             implements GroupReply {}
 
-    /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first. */
+    /** The status with the large parts of a group's state. {@code backups} is one page of them, oldest first, and {@code deletedPointIds} has those that await their deletion. */
     @Wire(2)
     record Detail(
             @Wire(1) Status status,
@@ -110,7 +110,8 @@ public sealed interface GroupReply {
             @Wire(5) boolean hasMoreBackups,
             @Wire(6) Map<String, Long> backupStoredBytes,
             @Wire(7) long logIndex,
-            @Wire(20) List<RepairProgress> repairs)
+            @Wire(20) List<RepairProgress> repairs,
+            @Wire(40) List<String> deletedPointIds)
             implements GroupReply {}
 
     /**

@@ -489,8 +489,19 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(1) Attachment attachment,
             @Wire(2) long offset,
             @Wire(3) long length,
-            @Wire(4) @Nullable String sinceBackupId)
+            @Wire(4) @Nullable String sinceBackupId,
+            @Wire(5) long readerId,
+            @Wire(6) boolean endsClaim)
             implements GroupRequest<GroupReply.Allocation> {
+        public ListAllocation(Attachment attachment, long offset, long length, @Nullable String sinceBackupId) {
+            this(attachment, offset, length, sinceBackupId, 0, false);
+        }
+
+        /** Returns whether the request only renews or ends the claim of {@code readerId} on its backups. The ID 0 is shared. */
+        public boolean isClaim() {
+            return length == 0 && attachment.backupId() != null;
+        }
+
         public ListAllocation(Attachment attachment, long offset, long length) {
             this(attachment, offset, length, null);
         }

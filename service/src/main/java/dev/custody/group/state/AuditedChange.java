@@ -139,6 +139,7 @@ public record AuditedChange(
                     GroupCommand.PinBackup _,
                     GroupCommand.UnpinBackup _,
                     GroupCommand.SetRetention _,
+                    GroupCommand.SetReaderClaim _,
                     GroupCommand.ForgetArrivals _,
                     GroupCommand.BeginOutgoingCopy _,
                     GroupCommand.RebaseOutgoingCopy _,

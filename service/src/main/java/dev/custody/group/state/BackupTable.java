@@ -7,6 +7,8 @@ import dev.custody.model.Backup;
 import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.Names;
+import dev.custody.model.PointSchedule;
+import dev.custody.model.ScheduleChange;
 import dev.custody.model.Stored;
 import dev.custody.storage.Layers;
 import java.util.Collection;
@@ -18,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +102,33 @@ public final class BackupTable {
     @Stored("clonesByRequestId")
     private final Map<String, Clone> clonesByRequestId = new LinkedHashMap<>();
 
+    /** Null until the first claim, which needs feature level 2. */
+    @Stored("readerClaims")
+    private @Nullable ReaderClaims readerClaims;
+
+    /** The points that are never copied to the peer. Null until the first one at feature level 2. */
+    @Stored("localPointIds")
+    private @Nullable NavigableSet<String> localPointIds;
+
+    public ReaderClaims getReaderClaims() {
+        return Objects.requireNonNullElseGet(readerClaims, ReaderClaims::new);
+    }
+
+    void markLocalPoint(String backupId) {
+        localPointIds = Objects.requireNonNullElseGet(localPointIds, TreeSet::new);
+        localPointIds.add(backupId);
+    }
+
+    /** Call it when the peer has lost state. It answers the offer of a point that it still stores without a transfer. */
+    void offerPointsAgain() {
+        if (clock.hasSecondLevel()) {
+            backups.replaceAll((backupId, backup) -> backup.label().cause().isRecoveryPoint()
+                            && (localPointIds == null || !localPointIds.contains(backupId))
+                    ? backup.withAwaitedCopy(true)
+                    : backup);
+        }
+    }
+
     /** Omits the snapshots that drills read from. */
     List<StoredBackup> listBackups() {
         return backups.values().stream()
@@ -143,6 +173,7 @@ public final class BackupTable {
         BackupTimers timers = backup.timers();
         return timers == null
                 || (timers.expiryMillis() == null && backup.label().findRetentionMillis() != null)
+                || (timers.retention() != null && timers.retention().hasUnstartedDelay())
                 || (timers.lockEndMillis() == null
                         && backup.label().holdRecord().isLocked())
                 || retentionMillisByBackupId.containsKey(backup.label().id());
@@ -166,10 +197,74 @@ public final class BackupTable {
 
     void advanceClock(GroupCommand.AdvanceRetentionClock advance, RecoveryPoints points) {
         clock.advanceTime(advance.elapsedMillis(), points.listLatestSchedules());
+        getReaderClaims().removeEndedClaims(advance.elapsedMillis());
+        if (advance.featureLevel() != null && !clock.hasSecondLevel()) {
+            changeRetentions((_, retention) -> retention);
+            clock.recordFeatureLevel(advance.featureLevel());
+        }
         backups.replaceAll((backupId, backup) ->
                 clock.updateTimers(backup, retentionMillisByBackupId.remove(backupId), advance.timeMillis()));
         points.supersedePoints(advance.elapsedMillis())
-                .forEach(point -> backups.put(point.label().id(), point));
+                .forEach(point -> backups.compute(
+                        point.label().id(), (_, before) -> narrowRetention(requireNonNull(before), point, points)));
+        if (clock.hasSecondLevel()) {
+            backups.replaceAll((_, backup) -> backup.isScheduled() ? extendRetention(backup, points) : backup);
+        }
+    }
+
+    /** {@code isApplied} is false if the layout has changed in another way than by applies, as by a stand-down. */
+    void recordLayoutChange(@Nullable Layout before, Layout after, boolean isApplied) {
+        List<PointSchedule> schedules = after.listLatestSchedules();
+        if (!clock.hasSecondLevel()
+                || (before != null && before.listLatestSchedules().equals(schedules))) {
+            return;
+        }
+        var change = new ScheduleChange(before == null ? List.of() : before.listLatestSchedules(), schedules);
+        boolean mayReduce = isApplied && before != null && before.getDeletionEpoch() == after.getDeletionEpoch();
+        changeRetentions((point, retention) -> retention.applyChange(
+                point.label(),
+                mayReduce && point.layout().getDeletionEpoch() == after.getDeletionEpoch()
+                        ? change
+                        : new ScheduleChange(List.of(), schedules)));
+    }
+
+    private void changeRetentions(BiFunction<StoredBackup, PointRetention, PointRetention> change) {
+        backups.replaceAll((_, backup) -> {
+            BackupTimers timers = backup.timers();
+            return timers == null || !backup.isScheduled()
+                    ? backup
+                    : backup.withTimers(
+                            timers.withRetention(change.apply(backup, clock.findRetention(backup.label(), timers))));
+        });
+    }
+
+    /** The newest point has the longest {@code keep}, until its successor shows which entries retain it. */
+    private static StoredBackup narrowRetention(StoredBackup before, StoredBackup superseded, RecoveryPoints points) {
+        BackupTimers timers = requireNonNull(superseded.timers());
+        PointRetention retention = timers.retention();
+        if (retention == null
+                || requireNonNull(before.timers()).supersededMillis() != null
+                || superseded.label().supersededTimeMillis() == null) {
+            return superseded;
+        }
+        long keepMillis = Math.max(computeOwnKeepMillis(superseded), points.computeOfferedKeepMillis(superseded));
+        return superseded.withTimers(
+                timers.withRetention(retention.withKeep(Math.min(retention.keepMillis(), keepMillis))));
+    }
+
+    private StoredBackup extendRetention(StoredBackup point, RecoveryPoints points) {
+        BackupTimers timers = requireNonNull(point.timers());
+        PointRetention retention = Objects.requireNonNullElseGet(
+                timers.retention(), () -> new PointRetention(computeOwnKeepMillis(point)));
+        PointRetention extended = retention
+                .withKeep(Math.max(retention.keepMillis(), points.computeOfferedKeepMillis(point)))
+                .advanceDelay(clock.getElapsedMillis());
+        return extended.equals(timers.retention()) ? point : point.withTimers(timers.withRetention(extended));
+    }
+
+    private static long computeOwnKeepMillis(StoredBackup point) {
+        return PointRetention.computeKeepMillis(
+                point.label(), point.label().spec().recoveryPoints());
     }
 
     /** Includes the snapshots that drills read from. */
@@ -181,7 +276,7 @@ public final class BackupTable {
     void endAwaitedCopy(String backupId) {
         StoredBackup backup = backups.get(backupId);
         if (backup != null && backup.awaitsCopy()) {
-            backups.put(backupId, backup.withoutAwaitedCopy());
+            backups.put(backupId, backup.withAwaitedCopy(false));
             if (!backup.label().holdRecord().equals(HoldRecord.NONE)) {
                 unconfirmedHoldIds.add(backupId);
             }
@@ -207,7 +302,11 @@ public final class BackupTable {
     public Backup computeMergedLabel(Backup label, HoldRecord peerRecord) {
         HoldRecord known = label.holdRecord();
         HoldRecord merged = known.mergeWith(peerRecord);
-        boolean followsRecord = !merged.versions().equals(known.versions()) && !hasOwnHold(label);
+        // Before 0.4.0, a copy with a hold or an unhold of its own followed no request for all copies.
+        boolean followsRecord = !merged.versions().equals(known.versions())
+                && (merged.hasOnlyConvertedChanges()
+                        ? holdSourcesByBackupId.get(label.id()) == HoldSource.PEER
+                        : !hasOwnHold(label));
         return label.withHolds(followsRecord ? merged.hasUnreleasedHold() : label.held(), merged);
     }
 
@@ -332,6 +431,10 @@ public final class BackupTable {
                     removeBackup(backupId);
                 }
             }
+            case GroupCommand.SetReaderClaim claim -> {
+                readerClaims = getReaderClaims();
+                readerClaims.setClaim(claim);
+            }
             case GroupCommand.ExpireBackup expiry -> removeBackup(expiry.backupId());
             case GroupCommand.PinBackup(Pin pin) -> pinsByRequestId.put(pin.requestId(), pin);
             case GroupCommand.UnpinBackup(String requestId) -> pinsByRequestId.remove(requestId);
@@ -360,6 +463,10 @@ public final class BackupTable {
         retentionMillisByBackupId.remove(backupId);
         unconfirmedHoldIds.remove(backupId);
         deletionVotesByBackupId.remove(backupId);
+        getReaderClaims().removeClaims(backupId);
+        if (localPointIds != null) {
+            localPointIds.remove(backupId);
+        }
     }
 
     private void recordCloneCreation(String requestId, boolean created) {

@@ -11,26 +11,33 @@ import org.jspecify.annotations.Nullable;
  * @param expiryMillis the end of the label's own retention, if it has one
  * @param minExpiryMillis the time until which a restore or a copy has postponed a scheduled point's expiry
  * @param lockEndMillis null without a lock, and from a change of the lock until the clock's next entry
+ * @param retention null unless the backup is a scheduled point, and below feature level 2
  */
 public record BackupTimers(
         @Stored("startMillis") long startMillis,
         @Stored("supersededMillis") @Nullable Long supersededMillis,
         @Stored("expiryMillis") @Nullable Long expiryMillis,
         @Stored("minExpiryMillis") @Nullable Long minExpiryMillis,
-        @Stored("lockEndMillis") @Nullable Long lockEndMillis) {
+        @Stored("lockEndMillis") @Nullable Long lockEndMillis,
+        @Stored("retention") @Nullable PointRetention retention) {
+    BackupTimers withRetention(PointRetention newRetention) {
+        return new BackupTimers(
+                startMillis, supersededMillis, expiryMillis, minExpiryMillis, lockEndMillis, newRetention);
+    }
+
     BackupTimers withSupersession(long timeMillis) {
-        return new BackupTimers(startMillis, timeMillis, expiryMillis, minExpiryMillis, lockEndMillis);
+        return new BackupTimers(startMillis, timeMillis, expiryMillis, minExpiryMillis, lockEndMillis, retention);
     }
 
     BackupTimers withExpiry(long timeMillis) {
-        return new BackupTimers(startMillis, supersededMillis, timeMillis, minExpiryMillis, lockEndMillis);
+        return new BackupTimers(startMillis, supersededMillis, timeMillis, minExpiryMillis, lockEndMillis, retention);
     }
 
     BackupTimers withMinExpiry(long timeMillis) {
-        return new BackupTimers(startMillis, supersededMillis, expiryMillis, timeMillis, lockEndMillis);
+        return new BackupTimers(startMillis, supersededMillis, expiryMillis, timeMillis, lockEndMillis, retention);
     }
 
     BackupTimers withLockEnd(@Nullable Long timeMillis) {
-        return new BackupTimers(startMillis, supersededMillis, expiryMillis, minExpiryMillis, timeMillis);
+        return new BackupTimers(startMillis, supersededMillis, expiryMillis, minExpiryMillis, timeMillis, retention);
     }
 }

@@ -47,7 +47,10 @@ record CustodyTransitions(
             chain.setLineage(backup.label().lineage());
         } else if (backup != null) {
             // Epoch 0 and a new ID say that the peer has never held this snapshot.
-            var snapshot = new Snapshot(takeoverId, null, 0, backup.label().sealTimeMillis(), backup.layout());
+            PointLineage lineage =
+                    backups.getClock().hasSecondLevel() ? backup.label().lineage() : null;
+            var snapshot =
+                    new Snapshot(takeoverId, null, 0, backup.label().sealTimeMillis(), backup.layout(), lineage, null);
             chain.resetTo(new Retained(snapshot, backup.layerId(), SnapshotChain.NEVER));
             chain.openHead(logIndex, editor);
         } else if (!custody.current().isActive()) {
@@ -65,7 +68,14 @@ record CustodyTransitions(
         if (custody.atFork()) {
             resync.recordChunk(chain.getStagedAddress(chunk.delta()) == 0, chunk.dataBytes());
         }
-        chain.stageChunk(logIndex, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
+        if (chunk.sourceBackupId() == null) {
+            chain.stageChunk(logIndex, chunk.delta(), chunk.endAddress(), chunk.completed(), editor);
+        } else {
+            editor.createLayer(
+                    logIndex,
+                    requireNonNull(backups.findBackup(chunk.sourceBackupId())).layerId());
+            chain.resetTo(new Retained(requireNonNull(chunk.completed()), logIndex, SnapshotChain.NEVER));
+        }
         if (chunk.completed() != null) {
             branch.forgetLatestDelta();
             new RecoveryPoints(backups, chain).addMirroredPoint(chunk.completed());
@@ -75,12 +85,14 @@ record CustodyTransitions(
                 : custody.follow(chunk.delta().epoch(), false);
     }
 
-    RegionCustody applyPeerRecord(PeerRecord peer) {
+    RegionCustody applyPeerRecord(PeerRecord peer, boolean lacksPoint) {
         RegionCustody observed = custody.observePeer(peer, chain.listSnapshotIds());
         chain.discardForgottenStaging(peer.snapshotIds());
         if (peer.custody().isStandby()) {
             chain.acknowledge(peer.snapshotIds().getLast());
-            new RecoveryPoints(backups, chain).confirmMirroredPoint(peer);
+            if (!lacksPoint) {
+                new RecoveryPoints(backups, chain).confirmMirroredPoint(peer);
+            }
         } else if (!custody.current().isStandby() && observed.current().isStandby()) {
             chain.resetTo(chain.getNewest());
         } else if (peer.branchSnapshotId() != null && custody.demotion() == null) {
@@ -153,8 +165,11 @@ record CustodyTransitions(
             requests.putEntry(point.request());
         }
         long epoch = custody.current().epoch();
-        new RecoveryPoints(backups, chain).extendLineage(new PointLineage.Position(epoch, logIndex));
+        new RecoveryPoints(backups, chain).extendLineage(epoch, logIndex, point);
         backups.addBackup(StoredBackup.captureRecoveryPoint(chain, epoch, point));
+        if (point.localOnly() && point.resumedTerm() != null) {
+            backups.markLocalPoint(point.backupId());
+        }
         if (point.snapshotId() == null) {
             chain.extendHead(logIndex, editor);
         } else {
@@ -168,12 +183,11 @@ record CustodyTransitions(
         StoredBackup backup = requireNonNull(backups.findBackupOrFork(restore.backupId()));
         requests.putEntry(request);
         backups.addBackup(StoredBackup.captureReplacedHead(chain, custody, restore, backup.layerId()));
+        Layout layout = Boolean.TRUE.equals(restore.keepsPolicy())
+                ? requireNonNull(chain.getLayout()).withServersOf(backup.layout())
+                : backup.layout();
         chain.replaceHead(
-                logIndex,
-                backup.layerId(),
-                backup.layout().withLastDeletion(findLastDeletion()),
-                request.timeMillis(),
-                editor);
+                logIndex, backup.layerId(), layout.withLastDeletion(findLastDeletion()), request.timeMillis(), editor);
         chain.setLineage(backup.label().lineage());
         return custody.restart(request.result().epoch(), restore.takeoverId(), request.requestId());
     }
@@ -233,6 +247,7 @@ record CustodyTransitions(
                 layout.getDeletionEpoch(),
                 custody.findHighestEpoch(),
                 layout.spec().labels(),
-                purgesPoints);
+                purgesPoints,
+                backups.getClock().hasSecondLevel() ? new Layout.Schedules(layout.listLatestSchedules()) : null);
     }
 }

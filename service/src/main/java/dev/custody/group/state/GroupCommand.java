@@ -279,6 +279,7 @@ public sealed interface GroupCommand {
      * The request's result has the new epoch, and the ID of the backup that keeps the replaced state.
      *
      * @param comparesWithRestored false if the two number their disks differently, and in the entries of the first release
+     * @param keepsPolicy whether only the servers of the spec are restored; null below feature level 2
      */
     @Stored("RestoreInPlace")
     record RestoreInPlace(
@@ -288,7 +289,8 @@ public sealed interface GroupCommand {
             @Stored("region") String region,
             @Stored("comparesWithRestored") boolean comparesWithRestored,
             @Stored("keepsEnforcement") boolean keepsEnforcement,
-            @Stored("tracksDeletion") boolean tracksDeletion)
+            @Stored("tracksDeletion") boolean tracksDeletion,
+            @Stored("keepsPolicy") @Nullable Boolean keepsPolicy)
             implements GroupCommand {}
 
     /**
@@ -297,6 +299,7 @@ public sealed interface GroupCommand {
      * @param request null unless a job has created the point
      * @param removal null unless the next entry removes disks
      * @param snapshotId if not null, the point is also the mirror's next snapshot
+     * @param resumedTerm the latest term at which the log may have gone back, or 0; null below feature level 2
      */
     @Stored("CreateRecoveryPoint")
     record CreateRecoveryPoint(
@@ -308,7 +311,8 @@ public sealed interface GroupCommand {
             @Stored("localOnly") boolean localOnly,
             @Stored("snapshotId") @Nullable UUID snapshotId,
             @Stored("removal") @Nullable Requester removal,
-            @Stored("quiesced") @Nullable Boolean quiesced)
+            @Stored("quiesced") @Nullable Boolean quiesced,
+            @Stored("resumedTerm") @Nullable Long resumedTerm)
             implements GroupCommand {
         /** What a point's label says of the request that caused it. */
         public record Requester(
@@ -519,12 +523,13 @@ public sealed interface GroupCommand {
     @Stored("CloseAttempt")
     record CloseAttempt(@Stored("request") RequestTable.Entry request) implements GroupCommand {}
 
-    /** {@code isRolledBack} says that the peer has lost the state of its previous record. */
+    /** {@code isRolledBack} says that the peer has lost the state of its previous record. {@code lacksPoint} is true or null, as in the peer's report. */
     @Stored("ObservePeer")
     record ObservePeer(
             @Stored("peer") PeerRecord peer,
             @Stored("timeMillis") long timeMillis,
-            @Stored("isRolledBack") boolean isRolledBack)
+            @Stored("isRolledBack") boolean isRolledBack,
+            @Stored("lacksPoint") @Nullable Boolean lacksPoint)
             implements GroupCommand {}
 
     /** The standby holds every write that its peer acknowledged before {@code timeMillis}. */
@@ -575,13 +580,14 @@ public sealed interface GroupCommand {
             @Stored("snapshotId") UUID snapshotId,
             @Stored("timeMillis") long timeMillis) implements GroupCommand {}
 
-    /** Stages the entry's blocks and, with {@code completed}, commits the delta. */
+    /** Stages the entry's blocks and, with {@code completed}, commits the delta. With {@code sourceBackupId}, that backup has the whole content. */
     @Stored("StageChunk")
     record StageChunk(
             @Stored("delta") Delta delta,
             @Stored("endAddress") long endAddress,
             @Stored("dataBytes") long dataBytes,
-            @Stored("completed") @Nullable Snapshot completed)
+            @Stored("completed") @Nullable Snapshot completed,
+            @Stored("sourceBackupId") @Nullable String sourceBackupId)
             implements GroupCommand {}
 
     @Stored("OpenBranch")
@@ -687,17 +693,27 @@ public sealed interface GroupCommand {
             @Stored("backupId") String backupId,
             @Stored("vote") BackupTable.@Nullable DeletionVote vote) implements BackupCommand {}
 
-    /** Sets the {@link RetentionClock} to {@code elapsedMillis}, at the wall-clock time {@code timeMillis}. */
+    /** Sets the {@link RetentionClock} to {@code elapsedMillis}, at the wall-clock time {@code timeMillis}. {@code featureLevel} is null below 2. */
     @Stored("AdvanceRetentionClock")
     record AdvanceRetentionClock(
             @Stored("elapsedMillis") long elapsedMillis,
-            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
+            @Stored("timeMillis") long timeMillis,
+            @Stored("featureLevel") @Nullable Integer featureLevel)
+            implements GroupCommand {}
 
     /** Sets the time that the {@link RetentionClock} counts from its next entry, before the backup may expire. */
     @Stored("SetRetention")
     record SetRetention(
             @Stored("backupId") String backupId,
             @Stored("retentionMillis") long retentionMillis) implements BackupCommand {}
+
+    /** Starts or extends one of the {@link ReaderClaims} or, with a null {@code endMillis}, ends it. */
+    @Stored("SetReaderClaim")
+    record SetReaderClaim(
+            @Stored("backupId") String backupId,
+            @Stored("readerId") long readerId,
+            @Stored("endMillis") @Nullable Long endMillis)
+            implements BackupCommand {}
 
     @Stored("ExpireBackup")
     record ExpireBackup(

@@ -556,6 +556,12 @@ public final class GroupState {
                 || command instanceof GroupCommand.KeepBranch) {
             recordGroupDeletion();
         }
+        if (chain.getLayout() != null) {
+            backups.recordLayoutChange(
+                    previousLayout,
+                    chain.getLayout(),
+                    command instanceof GroupCommand.ChangeSpec || command instanceof GroupCommand.StageChunk);
+        }
         // Before 0.4.0, which confirms the suspension, a new group inherited the pause of a deleted one.
         if (suspension.isConfirmed()
                 && (command instanceof GroupCommand.Create || command instanceof GroupCommand.CreateClone)) {
@@ -665,6 +671,7 @@ public final class GroupState {
                                 request.result().epoch(),
                                 takeoverId,
                                 request.timeMillis());
+                getPoints().continueLineage(newOrigin);
             }
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
@@ -739,8 +746,9 @@ public final class GroupState {
                 if (observation.isRolledBack()) {
                     custody = custody.raiseEpochFloor();
                     backups.resendHoldRecords();
+                    backups.offerPointsAgain();
                 }
-                custody = beginTransition(editor).applyPeerRecord(observation.peer());
+                custody = beginTransition(editor).applyPeerRecord(observation.peer(), observation.lacksPoint() != null);
                 isHoldSuspended &= !custody.isFollowedByPeer();
             }
             case GroupCommand.ConfirmAudit confirmation ->

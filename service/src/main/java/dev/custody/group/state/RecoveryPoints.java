@@ -25,9 +25,6 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
 
     public static final int MAX_MANUAL_COUNT = 1_000;
 
-    /** A lineage keeps this many epochs even if this region stores no point of them, because the peer may. */
-    private static final int MIN_LINEAGE_EPOCH_COUNT = 8;
-
     private static final Comparator<StoredBackup> LOG_ORDER = Comparator.comparing(StoredBackup::getPosition);
 
     /** Returns no schedule for a deleted group or a drill. */
@@ -46,6 +43,26 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
         return layout == null || Names.isDrillName(layout.spec().name()) ? List.of() : layout.listLatestSchedules();
     }
 
+    /** A reseed leaves no spec until its first delta, which does not end the schedule. */
+    public boolean hasScheduleEnded() {
+        return chain.getLayout() != null && listSchedules().isEmpty();
+    }
+
+    /** Returns the {@code keep} that the latest schedule, or the last one of the point's deleted group, has for {@code point}. */
+    long computeOfferedKeepMillis(StoredBackup point) {
+        long keepMillis = PointRetention.computeKeepMillis(point.label(), listLatestSchedules());
+        Layout layout = chain.getLayout();
+        Layout.Deletion deletion = layout == null ? null : layout.lastDeletion();
+        return deletion != null
+                        && deletion.schedules() != null
+                        && deletion.previousEpoch() == point.layout().getDeletionEpoch()
+                ? Math.max(
+                        keepMillis,
+                        PointRetention.computeKeepMillis(
+                                point.label(), deletion.schedules().entries()))
+                : keepMillis;
+    }
+
     /** Lists the manual and scheduled points of all histories, by epoch and then in log order. */
     public List<StoredBackup> listPoints() {
         return streamPoints().sorted(LOG_ORDER).toList();
@@ -55,6 +72,39 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
     public boolean isAncestor(StoredBackup point) {
         PointLineage lineage = chain.getLineage();
         return lineage != null && lineage.includesPoint(point.getPosition());
+    }
+
+    /** The points from which the disks descend, and those for which no lineage tells. Both are ordered like {@link #listPoints}. */
+    public record Ancestry(List<StoredBackup> ancestors, List<StoredBackup> undecided) {}
+
+    /** Unlike {@link #isAncestor}, it finds the segments that the disks' lineage omits in those of the stored ancestors. */
+    public Ancestry traceAncestry() {
+        PointLineage lineage = chain.getLineage();
+        if (lineage == null) {
+            return new Ancestry(List.of(), List.of());
+        }
+        List<PointLineage> lineages = new ArrayList<>(List.of(lineage));
+        List<StoredBackup> ancestors = new ArrayList<>();
+        List<StoredBackup> undecided = new ArrayList<>();
+        for (StoredBackup point : listPoints().reversed()) {
+            PointLineage.Position position = point.getPosition();
+            if (lineages.stream().anyMatch(known -> known.includesPoint(position))) {
+                if (ancestors.isEmpty() || !ancestors.getLast().getPosition().sharesSegment(position)) {
+                    lineages.add(requireNonNull(point.label().lineage()));
+                }
+                ancestors.add(point);
+            } else if (lineages.stream().allMatch(known -> known.mayOmitPoint(position))) {
+                undecided.add(point);
+            }
+        }
+        return new Ancestry(ancestors.reversed(), undecided.reversed());
+    }
+
+    /** Returns whether the disks descend from a point, and the newest such point is not stored here. */
+    public boolean lacksNewestAncestor() {
+        PointLineage lineage = chain.getLineage();
+        return lineage != null
+                && streamPoints().noneMatch(point -> point.getPosition().equals(lineage.getNewest()));
     }
 
     /** Returns the newest scheduled point from which the disks descend or, without one, of any history. */
@@ -73,24 +123,9 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
                 .orElse(null);
     }
 
-    /** Lists the points that a shortage of space removes unless they are in use, by epoch and then in log order. */
-    public List<StoredBackup> listThinnablePoints() {
-        RetentionClock.Shortage shortage = backups.getClock().findShortage();
-        List<String> keptIds = new ArrayList<>(shortage == null ? List.of() : shortage.keptIds());
-        Stream.of(findOldestScheduled(), findNewestScheduled())
-                .filter(Objects::nonNull)
-                .forEach(point -> keptIds.add(point.label().id()));
-        return streamPoints()
-                .filter(point -> point.isScheduled()
-                        && !point.label().isHeldOrLocked()
-                        && !keptIds.contains(point.label().id()))
-                .sorted(LOG_ORDER)
-                .toList();
-    }
-
     /** Returns the point that no retention removes, because the group still has a schedule. */
     public @Nullable String findPermanentId() {
-        StoredBackup newest = listSchedules().isEmpty() ? null : findNewestScheduled();
+        StoredBackup newest = hasScheduleEnded() ? null : findNewestScheduled();
         return newest == null ? null : newest.label().id();
     }
 
@@ -163,23 +198,43 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
             } else if (timers.supersededMillis() == null
                     && (label.supersededTimeMillis() != null
                             || !laterPoints.isEmpty()
-                            || listSchedules().isEmpty())) {
+                            || (backups.getClock().hasSecondLevel()
+                                    ? hasScheduleEnded()
+                                    : listSchedules().isEmpty()))) {
                 superseded.add(point.withTimers(timers.withSupersession(elapsedMillis)));
             }
         }
         return superseded;
     }
 
-    void extendLineage(PointLineage.Position position) {
+    void extendLineage(long epoch, long logIndex, GroupCommand.CreateRecoveryPoint point) {
         PointLineage lineage = chain.getLineage();
+        PointLineage.Resumption resumption =
+                lineage != null && lineage.getNewest().epoch() == epoch
+                        ? lineage.getNewest().resumption()
+                        : null;
+        long term = Objects.requireNonNullElse(point.resumedTerm(), 0L);
+        if (term != 0 && (resumption == null || resumption.term() != term)) {
+            resumption = new PointLineage.Resumption(
+                    resumption == null ? 1 : resumption.number() + 1, term, point.timeMillis());
+        }
+        var position = new PointLineage.Position(epoch, logIndex, resumption);
         List<PointLineage.Position> positions = new ArrayList<>(lineage == null ? List.of() : lineage.positions());
-        positions.removeIf(earlier -> earlier.epoch() == position.epoch());
+        positions.removeIf(position::sharesSegment);
         positions.add(position);
         positions
-                .subList(0, Math.max(0, positions.size() - MIN_LINEAGE_EPOCH_COUNT))
+                .subList(0, Math.max(0, positions.size() - PointLineage.COMPLETE_SEGMENT_COUNT))
                 .removeIf(earlier ->
-                        streamPoints().noneMatch(point -> point.label().epoch() == earlier.epoch()));
+                        streamPoints().noneMatch(stored -> stored.getPosition().sharesSegment(earlier)));
         chain.setLineage(new PointLineage(positions));
+    }
+
+    /** A deleted group that is restored under its own name descends from that backup's points. */
+    void continueLineage(CloneOrigin origin) {
+        StoredBackup backup = backups.findBackupOrFork(origin.backupId());
+        if (backup != null && backups.getClock().hasSecondLevel()) {
+            chain.setLineage(backup.label().lineage());
+        }
     }
 
     /** Labels the standby's newest snapshot, which has arrived as {@code completed}, if that is a point. */

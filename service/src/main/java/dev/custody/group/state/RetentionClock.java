@@ -3,6 +3,7 @@ package dev.custody.group.state;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.model.Backup;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.HoldRecord;
 import dev.custody.model.PointSchedule;
 import dev.custody.model.Stored;
@@ -21,12 +22,12 @@ public final class RetentionClock {
     /** What remains of a lock whose timer has ended before its wall-clock time. */
     private static final long MIN_LOCK_MILLIS = 1;
 
-    /** Beyond this count, the earliest schedules stay, because they precede any abuse. */
+    /** Beyond this count, the earliest schedules stay, because they precede any abuse. No {@link PointRetention} depends on it. */
     private static final int MAX_FORMER_SCHEDULE_COUNT = 16;
 
     private static final Duration SHORTAGE_DURATION = Duration.ofHours(24);
 
-    /** The schedules of an earlier spec, which retain their points until {@code endMillis}. */
+    /** The schedules of an earlier spec. Until {@code endMillis} they also retain the points that are taken under a later one. */
     private record FormerSchedules(
             @Stored("schedules") List<PointSchedule> schedules,
             @Stored("endMillis") long endMillis) {}
@@ -48,6 +49,15 @@ public final class RetentionClock {
 
     @Stored("shortage")
     private @Nullable Shortage shortage;
+
+    /** Null below {@link FeatureLevels#SECOND}. */
+    @Stored("featureLevel")
+    private @Nullable Integer featureLevel;
+
+    /** Returns whether an entry of this clock has enabled the state that feature level 2 derives for recovery points. */
+    public boolean hasSecondLevel() {
+        return featureLevel != null;
+    }
 
     public long getElapsedMillis() {
         return elapsedMillis;
@@ -74,9 +84,12 @@ public final class RetentionClock {
 
     void advanceTime(long newElapsedMillis, List<PointSchedule> specSchedules) {
         elapsedMillis = newElapsedMillis;
-        formerSchedules.removeIf(
-                former -> former.endMillis() <= elapsedMillis || specSchedules.equals(former.schedules()));
+        formerSchedules.removeIf(former ->
+                former.endMillis() <= elapsedMillis || (!hasSecondLevel() && specSchedules.equals(former.schedules())));
         if (isChangedBy(specSchedules)) {
+            if (hasSecondLevel()) {
+                formerSchedules.removeIf(former -> former.schedules().equals(schedules));
+            }
             if (formerSchedules.size() < MAX_FORMER_SCHEDULE_COUNT) {
                 formerSchedules.add(
                         new FormerSchedules(schedules, elapsedMillis + PointSchedule.REMOVAL_DELAY.toMillis()));
@@ -95,7 +108,7 @@ public final class RetentionClock {
     /** {@code retentionMillis} is that of a {@link GroupCommand.SetRetention} since the last entry, if any. */
     StoredBackup updateTimers(StoredBackup backup, @Nullable Long retentionMillis, long wallClockMillis) {
         BackupTimers timers =
-                requireNonNullElse(backup.timers(), new BackupTimers(elapsedMillis, null, null, null, null));
+                requireNonNullElse(backup.timers(), new BackupTimers(elapsedMillis, null, null, null, null, null));
         Long initialRetentionMillis = backup.label().findRetentionMillis();
         if (timers.expiryMillis() == null && initialRetentionMillis != null) {
             timers = timers.withExpiry(elapsedMillis + initialRetentionMillis);
@@ -124,39 +137,40 @@ public final class RetentionClock {
         if (startMillis == null) {
             return NEVER;
         }
-        // A later group of the same name does not decide how long a deleted one's points stay.
-        List<PointSchedule> ownSchedules = point.spec().recoveryPoints();
-        long ownEndMillis = schedules.isEmpty() || point.deletedGroup() != null
-                ? NEVER
-                : timers.startMillis() + PointSchedule.REMOVAL_DELAY.toMillis();
-        long expiryMillis = Math.max(
-                startMillis + computeKeepMillis(point, schedules),
-                Math.min(startMillis + computeKeepMillis(point, ownSchedules), ownEndMillis));
+        long expiryMillis = findRetention(point, timers).computeExpiryMillis(startMillis);
         for (FormerSchedules former : formerSchedules) {
             expiryMillis = Math.max(
                     expiryMillis,
-                    Math.min(startMillis + computeKeepMillis(point, former.schedules()), former.endMillis()));
+                    Math.min(
+                            startMillis + PointRetention.computeKeepMillis(point, former.schedules()),
+                            former.endMillis()));
         }
         return shortage != null && shortage.keptIds().contains(point.id())
                 ? Math.max(expiryMillis, shortage.endMillis())
                 : expiryMillis;
     }
 
-    /** The first of {@code candidates} has the shortest period, and retains every point. */
-    private static long computeKeepMillis(Backup point, List<PointSchedule> candidates) {
-        long keepMillis = 0;
-        for (PointSchedule schedule : candidates) {
-            if (keepMillis == 0 || isRetainedBy(point, schedule)) {
-                keepMillis = Math.max(keepMillis, schedule.keepMillis());
-            }
+    /** Below feature level 2 no point stores its retention, which then follows from the schedules. */
+    PointRetention findRetention(Backup point, BackupTimers timers) {
+        if (timers.retention() != null) {
+            return timers.retention();
         }
-        return keepMillis;
+        long keepMillis = PointRetention.computeKeepMillis(point, schedules);
+        long formerKeepMillis =
+                PointRetention.computeKeepMillis(point, point.spec().recoveryPoints());
+        long formerEndMillis = timers.startMillis() + PointSchedule.REMOVAL_DELAY.toMillis();
+        if (schedules.isEmpty() || point.deletedGroup() != null) {
+            keepMillis = Math.max(keepMillis, formerKeepMillis);
+        }
+        for (FormerSchedules former : formerSchedules) {
+            formerKeepMillis = Math.max(formerKeepMillis, PointRetention.computeKeepMillis(point, former.schedules()));
+            formerEndMillis = Math.max(formerEndMillis, former.endMillis());
+        }
+        return new PointRetention(keepMillis, formerKeepMillis, formerEndMillis);
     }
 
-    private static boolean isRetainedBy(Backup point, PointSchedule schedule) {
-        return point.supersededTimeMillis() == null
-                || (schedule.quiesce()
-                        ? point.quiesced() != null
-                        : schedule.separatesTimes(point.group(), point.sealTimeMillis(), point.supersededTimeMillis()));
+    /** Call it once every point that has timers stores its retention. */
+    void recordFeatureLevel(int level) {
+        featureLevel = level;
     }
 }

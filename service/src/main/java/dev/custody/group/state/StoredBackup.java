@@ -321,12 +321,17 @@ public record StoredBackup(
         return new StoredBackup(label, layout, layerId, forkLayerId, forkDiskNames, newTimers, awaitsCopy);
     }
 
-    StoredBackup withoutAwaitedCopy() {
-        return new StoredBackup(label, layout, layerId, forkLayerId, forkDiskNames, timers, false);
+    StoredBackup withAwaitedCopy(boolean isAwaited) {
+        return new StoredBackup(label, layout, layerId, forkLayerId, forkDiskNames, timers, isAwaited);
     }
 
     StoredBackup withDelayedDeletion() {
         return withLabel(label.withRetention(PointSchedule.REMOVAL_DELAY.toMillis(), label.supersededTimeMillis()));
+    }
+
+    /** Returns whether a request has deleted this scheduled point, which takes effect after a delay. */
+    public boolean awaitsDeletion() {
+        return isScheduled() && label.retentionMillis() != null;
     }
 
     public boolean isScheduled() {

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class PointReader {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration LOCK_DURATION = Duration.ofSeconds(25);
+    private static final Duration MIN_CLAIM_DURATION = Duration.ofHours(3);
 
     private final RecordingContext context;
     private final String group;
@@ -27,6 +28,7 @@ final class PointReader {
     private final Random random;
     private final GroupJobs jobs;
     private final Set<String> readIds = new HashSet<>();
+    private final Set<String> attachedIds = new HashSet<>();
 
     PointReader(RecordingContext context, String group, String region, Random random) {
         this.context = context;
@@ -47,15 +49,24 @@ final class PointReader {
         }
     }
 
-    /** Waits until the group, which is idle, has only its newest point. */
+    /** Waits until the group, which is idle, has only its newest point, and those whose reader a node's failure has left with a claim. */
     void awaitExpiry() throws IOException {
         RecordingContext.retryStep(() -> {
-            List<BackupView> points = recordListing();
+            List<BackupView> points = recordListing().stream()
+                    .filter(point -> !hasInterruptedReader(point))
+                    .toList();
             if (points.size() != 1) {
                 throw new IOException("region=%s stores points=%s, expected one".formatted(region, points));
             }
             return points;
         });
+    }
+
+    private boolean hasInterruptedReader(BackupView point) {
+        Long expiryTimeMillis = point.expiryTimeMillis();
+        return attachedIds.contains(point.id())
+                && expiryTimeMillis != null
+                && expiryTimeMillis - point.sealTimeMillis() > MIN_CLAIM_DURATION.toMillis();
     }
 
     private List<BackupView> recordListing() throws IOException {
@@ -77,6 +88,7 @@ final class PointReader {
     }
 
     private boolean tryReadPoint(BackupView point) {
+        attachedIds.add(point.id());
         try (var disks = DiskConnections.connectBackup(
                 context.workload, context.chooseGateway(region, random), group, point.id())) {
             context.history.appendEvent(new Event.PointImage(group, point, disks.readImage()));

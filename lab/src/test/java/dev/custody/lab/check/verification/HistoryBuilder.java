@@ -245,7 +245,8 @@ final class HistoryBuilder {
                 null,
                 null,
                 false,
-                null);
+                null,
+                false);
     }
 
     void failConnection(String region, String gateway) {

@@ -1,0 +1,30 @@
+package dev.custody.model;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** An apply that replaces a group's recovery point schedule. Only a lower {@code keep} affects the existing points. */
+public record ScheduleChange(List<PointSchedule> before, List<PointSchedule> after) {
+    /** Returns what remains of a retention of {@code keepMillis}. A removed entry, and another period or {@code quiesce}, change none. */
+    public long reduceKeepMillis(long keepMillis) {
+        if (after.isEmpty()
+                || before.stream().noneMatch(entry -> entry.keepMillis() >= keepMillis)
+                || after.stream().anyMatch(entry -> entry.keepMillis() == keepMillis && !before.contains(entry))) {
+            return keepMillis;
+        }
+        PointSchedule longest = Collections.max(after, Comparator.comparingLong(PointSchedule::keepMillis));
+        boolean isLongestReduced = before.stream()
+                .noneMatch(entry -> entry.keepMillis() == longest.keepMillis()
+                        || (entry.everyMillis() == longest.everyMillis() && entry.keepMillis() < longest.keepMillis()));
+        long reducedMillis = after.stream()
+                .filter(changed -> before.stream()
+                        .anyMatch(entry -> entry.keepMillis() == keepMillis
+                                && entry.everyMillis() == changed.everyMillis()
+                                && !after.contains(entry)))
+                .mapToLong(PointSchedule::keepMillis)
+                .max()
+                .orElse(isLongestReduced ? longest.keepMillis() : keepMillis);
+        return Math.min(keepMillis, reducedMillis);
+    }
+}

@@ -1,0 +1,178 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.BackupFixture.completeJob;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
+import dev.custody.model.PointSchedule;
+import dev.custody.model.RefusalReason;
+import dev.custody.model.SpecEffect;
+import dev.custody.simulator.PointFixture.Point;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A point keeps its retention through everything except an apply that shortens it. */
+class PointRetentionTest {
+    private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+    private static final PointSchedule SHORT = new PointSchedule(10_000, 60_000);
+    private static final PointSchedule LONG = new PointSchedule(10_000, 30 * DAY_MILLIS);
+
+    private final PointFixture fixture = new PointFixture(Duration.ofHours(1));
+    private final PairFixture pair = fixture.pair;
+    private final Site north = fixture.north;
+    private final Site south = fixture.south;
+
+    enum Change {
+        ADDED_QUIESCE,
+        OTHER_PERIOD,
+        REMOVED_ENTRY
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void keepsADailyPointWhenNoKeepIsShortened(Change change) {
+        fixture.applySchedules(SHORT, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));
+        Point daily = fixture.writePoint();
+        fixture.skipTime(Duration.ofDays(1));
+        fixture.writePoint();
+        List<PointSchedule> schedules = switch (change) {
+            case ADDED_QUIESCE -> List.of(SHORT, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS, true));
+            case OTHER_PERIOD -> List.of(SHORT, new PointSchedule(29 * DAY_MILLIS, 30 * DAY_MILLIS));
+            case REMOVED_ENTRY -> List.of(SHORT);
+        };
+
+        assertThat(predictEffects(schedules)).isEmpty();
+        fixture.applySchedules(schedules.toArray(PointSchedule[]::new));
+
+        checkRemainingDays(daily, 30);
+    }
+
+    @Test
+    void announcesAShorterKeepAndLeavesTheOtherEntriesAlone() {
+        var hourly = new PointSchedule(3_600_000, 7 * DAY_MILLIS);
+        fixture.applySchedules(SHORT, hourly, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));
+        Point daily = fixture.writePoint();
+        fixture.skipTime(Duration.ofDays(1));
+        fixture.writePoint();
+        var shortened = new PointSchedule(DAY_MILLIS, 2 * DAY_MILLIS);
+
+        assertThat(predictEffects(List.of(SHORT, hourly, shortened)))
+                .singleElement()
+                .satisfies(effect -> assertThat(effect.formatText()).contains("shorten keep 720h", "24 hours", "48h"));
+        fixture.applySchedules(SHORT, hourly, shortened);
+
+        checkRemainingDays(daily, 7);
+    }
+
+    @Test
+    void delaysAShorterKeepAfterAnyNumberOfApplies() {
+        Point point = fixture.writePoint();
+        fixture.writePoint();
+        fixture.applySchedules(LONG);
+        fixture.skipTime(Duration.ofDays(2));
+
+        for (int seconds = 11; seconds < 31; seconds++) {
+            fixture.applySchedules(new PointSchedule(10_000, seconds * 1_000L));
+        }
+        fixture.applySchedules(LONG);
+        fixture.applySchedules(SHORT);
+
+        checkRemainingDays(point, 1);
+    }
+
+    @Test
+    void keepsThePointsThatARestoreGoesBackPast() {
+        Point early = fixture.writePoint();
+        fixture.applySchedules(LONG);
+        Point late = fixture.writePoint();
+        fixture.writePoint();
+
+        completeJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(early.id()));
+        pair.awaitMirrored();
+
+        checkRemainingDays(late, 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheLastRetentionOfADeletedGroupWhoseNameIsReused(boolean skipsSnapshots) {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        Point point = fixture.writePoint();
+        fixture.writePoint();
+        fixture.disk.close();
+        pair.link.setDropFilter(message -> skipsSnapshots && message instanceof MirrorMessage.DeltaChunk);
+        BackupFixture.applySpec(north, spec.withRecoveryPoints(List.of(LONG)));
+        BackupFixture.startJob(north, JobAction.DELETE_GROUP, JobTarget.NONE);
+        pair.awaitStatus(north, status -> status.deleted());
+        BackupFixture.applySpec(north, spec);
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitMirrored();
+        fixture.applySchedules(SHORT);
+
+        checkRemainingDays(point, 30);
+    }
+
+    @Test
+    void keepsTheRetentionOfASideThatStoodDown() {
+        south.forceTakeover(GROUP_NAME);
+        BackupFixture.applySpec(north, north.awaitDetail(GROUP_NAME).spec().withRecoveryPoints(List.of(LONG)));
+        Point lost = fixture.writePoint();
+        fixture.writePoint();
+
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+        pair.awaitStatus(south, _ -> fixture.listIds(south).contains(lost.id()));
+
+        checkRemainingDays(lost, 30);
+    }
+
+    @Test
+    void keepsTheNewestPointThroughALongReseed() {
+        Point newest = fixture.writePoint();
+        pair.link.setDropFilter(MirrorMessage.DeltaChunk.class::isInstance);
+        pair.runJob(south, JobAction.RESEED);
+        fixture.skipTime(Duration.ofHours(2));
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitMirrored();
+        fixture.writePoint();
+
+        fixture.skipTime(Duration.ofMinutes(55));
+
+        fixture.checkContent(south, newest);
+    }
+
+    @Test
+    void countsADelayedDeletionAsNoCopy() {
+        Point point = fixture.writePoint();
+        JobTarget target = JobTarget.selectRedundantBackup(point.id());
+        completeJob(north, JobAction.DELETE_BACKUP, target);
+
+        assertThat(south.runJob(GROUP_NAME, JobAction.DELETE_BACKUP, false, target)
+                        .reason())
+                .isEqualTo(RefusalReason.NO_PEER_COPY);
+        assertThat(north.awaitReply(GROUP_NAME, PointOracle.LIST_REQUEST).deletedPointIds())
+                .containsExactly(point.id());
+    }
+
+    private List<SpecEffect> predictEffects(List<PointSchedule> schedules) {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec().withRecoveryPoints(schedules);
+        return north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, true))
+                .effects();
+    }
+
+    private void checkRemainingDays(Point point, int dayCount) {
+        pair.scheduler.runFor(PointFixture.INTERVAL);
+        fixture.skipTime(Duration.ofDays(dayCount).minusHours(1));
+        fixture.sites.forEach(site -> fixture.checkContent(site, point));
+        fixture.skipTime(Duration.ofHours(1));
+        fixture.sites.forEach(site -> assertThat(fixture.listIds(site)).doesNotContain(point.id()));
+    }
+}
