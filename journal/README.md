@@ -37,6 +37,7 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Incremental exports and imports](incremental-exports.md)
 - [Freezing servers for a recovery point](quiesced-points.md)
 - [Scheduled recovery points](recovery-points.md)
+- [What a point remembers, and what thinning spares](point-retention.md)
 - [Removing disks, and creating them from backups](removed-disks.md)
 
 ## Clients and servers
