@@ -31,6 +31,12 @@ class PointThinningTest {
         String oldestId = fixture.listIds(north).getFirst();
         Point held = fixture.writePoint();
         completeJob(north, JobAction.HOLD_BACKUP, JobTarget.selectBackup(held.id()));
+        Point locked = fixture.writePoint();
+        completeJob(
+                north,
+                JobAction.HOLD_BACKUP,
+                JobTarget.describeHold(true, null, Duration.ofDays(5).toSeconds())
+                        .withBackup(locked.id()));
         Point thinned = fixture.writePoint();
         fixture.writePoint();
         List<String> oldIds = fixture.listIds(north);
@@ -49,7 +55,7 @@ class PointThinningTest {
         setAvailableBytes(north, reserveBytes * 4 / 10);
 
         assertThat(fixture.listIds(north))
-                .contains(oldestId, held.id(), clean.id())
+                .contains(oldestId, held.id(), locked.id(), clean.id())
                 .containsAll(recentIds)
                 .doesNotContain(thinned.id());
         assertThat(fixture.disk.tryWrite()).isEqualTo(DiskError.NO_SPACE);
