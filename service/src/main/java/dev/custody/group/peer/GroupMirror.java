@@ -573,7 +573,9 @@ public final class GroupMirror {
                     record,
                     context.getLoop().getWallClockMillis(),
                     isRolledBack || hasLostEpoch,
-                    report.lacksPoint() && context.getRegions().featureLevel() >= FeatureLevels.SECOND ? true : null));
+                    (report.lacksPoint() && context.getRegions().featureLevel() >= FeatureLevels.SECOND)
+                            ? true
+                            : null));
         }
         if (isRolledBack) {
             forkCheck.handleCurrentRecord(record);
