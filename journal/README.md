@@ -96,6 +96,7 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [Restarting a region without one machine](restart-without-one-machine.md)
 - [Returning nodes and maintenance](returning-nodes.md)
 - [Restarting ZooKeeper members whose disks may be old or empty](zookeeper-restarts.md)
+- [A catalog that went back](catalog-rollback.md)
 - [Background work on a node with 94 TB](background-work-at-94-tb.md)
 - [A failing disk, and what remains of one view of health](failure-detection.md)
 - [Repairing a damaged index or checksum page by its range](range-repair.md)

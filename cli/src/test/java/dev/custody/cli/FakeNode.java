@@ -62,7 +62,9 @@ public final class FakeNode implements AutoCloseable {
                         List.of(),
                         "0.4.0",
                         1,
-                        List.of()));
+                        List.of(),
+                        false,
+                        null));
         setHandler("/v1/witness", _ -> WitnessStatus.NONE);
         setHandler("/v1/change-count", _ -> new ChangeCount(0));
         server.createContext("/", this::serveExchange);

@@ -21,6 +21,7 @@ import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.CustodyState;
+import dev.custody.model.JobAction;
 import dev.custody.model.PlannedCustody;
 import dev.custody.security.Caller;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -185,6 +187,7 @@ final class JobRoutes {
     }
 
     private List<JobDefinition.Group> resolveGroups(JobRequest request) {
+        checkRegionIsPresent(request);
         if (request.backups() != null) {
             return backups.resolveJobRows(request.action(), request.backups());
         }
@@ -202,6 +205,21 @@ final class JobRoutes {
                         finder.selectPlannedGroups(PlanRow.selectGroups(plan)).stream()
                                 .filter(group -> preconditions.containsKey(group.getName())),
                         preconditions));
+    }
+
+    /** A replaced region may hold the last copy of a group, so a forced takeover or restore remains possible. */
+    private void checkRegionIsPresent(JobRequest request) {
+        UUID replacementId = region.findReplacementId();
+        JobAction action = request.action();
+        boolean isAllowed = !action.hasTrait(JobAction.Trait.CHANGES_CUSTODY)
+                || action == JobAction.RELEASE
+                || (request.force() && action != JobAction.FAILOVER);
+        if (replacementId != null && !isAllowed) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "these nodes are the former region %s, which its peer has replaced with region_id=%s, so they lack every later write; list the replacement's nodes in the client configuration or, if both other regions are lost, take over with --force"
+                            .formatted(region.getName(), replacementId));
+        }
     }
 
     /** Restricts a new job to the groups and the custody that the client has shown to its operator. */

@@ -1,5 +1,7 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
@@ -114,11 +116,14 @@ final class MaintenanceRoutes {
         GroupRecoveryRequest request = call.readBody(GroupRecoveryRequest.class);
         checkNames("groups", "group", request.groups());
         checkNames("lost_nodes", "node", request.lostNodes());
-        if (request.lostNodes().isEmpty()) {
-            throw ApiException.createInvalidRequest("lost_nodes: expected at least one node");
+        if (request.lostNodes().isEmpty()
+                && (request.groups().isEmpty()
+                        || request.groups().stream().anyMatch(name -> region.findPlacement(name) != null))) {
+            throw ApiException.createInvalidRequest(
+                    "lost_nodes: expected at least one node, unless all groups are unlisted ones");
         }
         for (String name : request.groups()) {
-            if (region.findPlacement(name) == null) {
+            if (region.findPlacement(name) == null && !maintenance.isUnlistedGroup(name)) {
                 throw new ApiException(
                         ApiError.Code.UNKNOWN_GROUP,
                         "group \"%s\" is unknown in region %s".formatted(name, region.getName()));
@@ -147,7 +152,7 @@ final class MaintenanceRoutes {
     private RegionStopView stopRegion(ApiCall call) {
         call.checkEmptyBody();
         boolean dryRun = call.getFlag(DRY_RUN);
-        List<String> groupNames = monitor.listMissingReplicas().stream()
+        List<String> groupNames = monitor.probeMissingReplicas().stream()
                 .map(MissingReplica::group)
                 .toList();
         if (!call.getFlag(FORCE) && !groupNames.isEmpty()) {
@@ -174,12 +179,18 @@ final class MaintenanceRoutes {
         boolean dryRun = call.getFlag(DRY_RUN);
         RegionRecoveryRequest request = call.readBody(RegionRecoveryRequest.class);
         checkNames("lost_members", "node", request.lostMembers());
+        List<String> statedNodes = requireNonNullElse(request.nodes(), List.of());
+        checkNames("nodes", "node", statedNodes);
+        if (statedNodes.size() > RegionRoutes.MAX_NODE_COUNT) {
+            throw ApiException.createInvalidRequest(
+                    "nodes: expected at most %d names".formatted(RegionRoutes.MAX_NODE_COUNT));
+        }
         if (!region.getName().equals(request.region())) {
             throw ApiException.createInvalidRequest(
                     "region=%s, but this node belongs to region %s".formatted(request.region(), region.getName()));
         }
         Maintenance.RegionRecoveryResult result =
-                maintenance.recoverRegion(request.lostMembers(), request.confirmedRisk(), dryRun);
+                maintenance.recoverRegion(request.lostMembers(), statedNodes, request.confirmedRisk(), dryRun);
         return new RegionRecoveryView(dryRun, result.lostMembers(), result.message());
     }
 

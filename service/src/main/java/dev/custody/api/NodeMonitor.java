@@ -33,6 +33,9 @@ public interface NodeMonitor {
     /** Returns the groups that lack a copy, sorted by name. It includes drills, and deleted groups, which may hold backups. */
     List<MissingReplica> listMissingReplicas();
 
+    /** Like {@link #listMissingReplicas}, but a member counts only if it answers now. It blocks for up to 2 s. */
+    List<MissingReplica> probeMissingReplicas();
+
     /** Returns the reasons why a planned restart of this or a next node should wait. It may block. */
     List<String> listRestartBlockers();
 

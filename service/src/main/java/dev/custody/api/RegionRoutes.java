@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 /** The region's identity, pairing, summary and nodes. */
 final class RegionRoutes {
     private static final int MAX_REPLACEMENT_COUNT = 1_000;
-    private static final int MAX_NODE_COUNT = 1024;
+    static final int MAX_NODE_COUNT = 1024;
 
     /** An unavailable group delays the list of nodes by this time. */
     private static final Duration REPAIR_QUERY_TIMEOUT = Duration.ofMillis(500);
@@ -102,7 +102,9 @@ final class RegionRoutes {
                 peer == null ? List.of() : peer.replacedPeerIds(),
                 ProductVersion.readVersion(),
                 identity.featureLevel(),
-                identity.replacedPeerIds());
+                identity.replacedPeerIds(),
+                region.isPeerReachable(),
+                region.findReplacementId());
     }
 
     private RegionView pairRegion(PairRequest peer, ApiCall call) {
@@ -139,7 +141,8 @@ final class RegionRoutes {
         RegionIdentity peer = region.findPeerIdentity();
         if (peer != null
                 && !peer.id().equals(replacement.regionId())
-                && finder.listGroupsWithDeleted().stream().anyMatch(GroupFinder.FoundGroup::reachesPeer)) {
+                && (region.isPeerReachable()
+                        || finder.listGroupsWithDeleted().stream().anyMatch(GroupFinder.FoundGroup::reachesPeer))) {
             throw new ApiException(
                     ApiError.Code.REFUSED,
                     "the present peer of region %s still answers; stop its nodes before replacing it"
@@ -192,6 +195,7 @@ final class RegionRoutes {
                 maintenanceEndMillisByNode.put(node.name(), node.maintenanceEndMillis());
             }
         }
+        Maintenance.RecoveryStatus recovery = maintenance.getRecoveryStatus();
         return new RegionStatus(
                 region.getName(),
                 nodeName,
@@ -215,6 +219,9 @@ final class RegionRoutes {
                         .map(NodeList.NodeView::name)
                         .toList(),
                 listKeptCopies(),
+                CallerScope.getGroups().allowsAllGroups() ? recovery.unlistedCopies() : Map.of(),
+                recovery.awaitsNodeList(),
+                region.findReplacementId(),
                 nodeList.ensemble().hasQuorum() && CallerScope.getGroups().allowsAllGroups()
                         ? maintenance.describeBlockedDrains()
                         : Map.of(),

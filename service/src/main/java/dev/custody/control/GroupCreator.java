@@ -79,6 +79,14 @@ final class GroupCreator {
         });
     }
 
+    /** Like {@link #createGroups}, but blocks. */
+    void awaitPlacement(String groupName) {
+        callOnExecutor(() -> {
+            placeGroups(List.of(groupName));
+            return true;
+        });
+    }
+
     /** Blocks until the caches are current, and every placement is fenced. */
     void awaitFence() {
         callOnExecutor(() -> {
@@ -209,13 +217,17 @@ final class GroupCreator {
         }
     }
 
-    /** A region recovery may have lost an earlier placement of the same name, whose copies still exist. */
+    /** The catalog may have lost an earlier placement of the same name. If a node has reported such a copy, all nodes are awaited. */
     private Placement applyGeneration(Placement placement, Phase phase) {
         long generation = fence.getGeneration();
-        return generation == 0
+        boolean isForgotten =
+                !UnlistedCopies.listHolders(caches, placement.groupName()).isEmpty();
+        return generation == 0 && !isForgotten
                 ? placement
-                : placement.withRecovery(
-                        placement.recovery().startGeneration(generation).withPhase(phase));
+                : placement.withRecovery(placement
+                        .recovery()
+                        .startGeneration(generation)
+                        .withPhase(isForgotten ? Phase.REGION_RECOVERED : phase));
     }
 
     private void checkRegionCanHoldGroups() {

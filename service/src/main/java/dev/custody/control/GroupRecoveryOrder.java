@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
 record GroupRecoveryOrder(
         CuratorFramework curator,
         RegionCaches caches,
+        GroupCreator groupCreator,
         ReplicaStatusCollector surveyor,
         Set<String> lostNodes,
         boolean acceptDataLoss,
@@ -42,7 +43,15 @@ record GroupRecoveryOrder(
 
     List<GroupRecoveryResult> recoverGroups(List<String> groupNames) {
         Map<String, GroupRecoveryResult> results = new HashMap<>();
-        for (List<String> pendingNames = groupNames; !pendingNames.isEmpty(); ) {
+        List<String> placedNames = new ArrayList<>();
+        for (String name : groupNames) {
+            if (caches.placements().getValues().containsKey(name)) {
+                placedNames.add(name);
+            } else {
+                results.put(name, recoverUnlistedGroup(name));
+            }
+        }
+        for (List<String> pendingNames = placedNames; !pendingNames.isEmpty(); ) {
             List<Attempt> attempts = startAttempts(pendingNames);
             pendingNames = new ArrayList<>();
             for (Attempt attempt : attempts) {
@@ -80,6 +89,29 @@ record GroupRecoveryOrder(
 
     static String describeChangedRisk(String message) {
         return "the risk has changed since it was confirmed; repeat the command to confirm this one: " + message;
+    }
+
+    /** The new placement waits for every storage node, as after a region recovery. */
+    private GroupRecoveryResult recoverUnlistedGroup(String name) {
+        List<String> holderNames = UnlistedCopies.listHolders(caches, name);
+        String message =
+                "the catalog has forgotten group %s, of which %s store copies. It continues from the newest once every storage node has answered: every write that this lacks is lost"
+                        .formatted(name, holderNames);
+        String refusal = null;
+        if (holderNames.isEmpty()) {
+            refusal = "no node reports a copy of group " + name;
+        } else if (!acceptDataLoss) {
+            refusal = message + "; to continue, repeat the command with --accept-data-loss";
+        } else if (confirmedRisks != null && !message.equals(confirmedRisks.get(name))) {
+            refusal = describeChangedRisk(message);
+        } else if (!dryRun) {
+            var _ = checkChange.get();
+            LOG.warn("an operator ordered a group recovery: {}", message);
+            groupCreator.awaitPlacement(name);
+        }
+        return refusal == null
+                ? new GroupRecoveryResult(name, Outcome.DONE, true, message)
+                : new GroupRecoveryResult(name, Outcome.REFUSED, true, refusal);
     }
 
     /** Returns the groups that accept no writes once none has resumed for {@link #RESUME_TIMEOUT}. */

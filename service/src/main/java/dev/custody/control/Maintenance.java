@@ -23,6 +23,20 @@ public interface Maintenance {
     /** {@code lostMembers} are the ZooKeeper members that do not answer, and {@code message} says what could be lost. */
     record RegionRecoveryResult(List<String> lostMembers, String message) {}
 
+    /**
+     * What waits for an operator after the catalog went back.
+     *
+     * @param unlistedCopies by node, the groups that it stores although they have no placement
+     * @param awaitsNodeList whether the groups wait until a {@code region recover} confirms the list of nodes
+     */
+    record RecoveryStatus(Map<String, List<String>> unlistedCopies, boolean awaitsNodeList) {}
+
+    /** It reads only the caches. */
+    RecoveryStatus getRecoveryStatus();
+
+    /** Returns whether the group has no placement, although a node stores a copy. */
+    boolean isUnlistedGroup(String groupName);
+
     /** Returns a view whose writes are each conditional on the {@link ChangeRequestCounter} that {@code checkChange} returns, unless that is null. */
     Maintenance restrictToChange(Supplier<@Nullable Integer> checkChange);
 
@@ -53,6 +67,7 @@ public interface Maintenance {
 
     /**
      * Stops groups from waiting for {@code lostNodes}. The result omits the groups that wait for none of them.
+     * An unlisted group gets a new placement, which continues from its newest copy.
      *
      * @param confirmedRisks unless null, restricts {@code acceptDataLoss} to these groups, each with this message
      */
@@ -71,9 +86,12 @@ public interface Maintenance {
 
     /**
      * Lets ZooKeeper form a quorum from the members that answer. It needs no quorum, but this node must be a member.
+     * With a quorum, it only confirms a list of nodes that the groups still wait for.
      *
+     * @param statedNodes nodes of the region, which the recovered configuration may lack
      * @param lostMembers those of a dry run's result; it is refused if any other member has stopped answering since
      * @param confirmedRisk unless null, the message of that result; it is refused if the present one differs
      */
-    RegionRecoveryResult recoverRegion(List<String> lostMembers, @Nullable String confirmedRisk, boolean dryRun);
+    RegionRecoveryResult recoverRegion(
+            List<String> lostMembers, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun);
 }

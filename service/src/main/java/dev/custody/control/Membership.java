@@ -3,12 +3,16 @@ package dev.custody.control;
 import static dev.custody.control.Znodes.CBOR;
 
 import dev.custody.control.Znodes.Liveness;
+import dev.custody.model.FeatureLevels;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps this node's registration and liveness in the configuration store. */
 record Membership(
@@ -18,7 +22,11 @@ record Membership(
         LongSupplier availableBytes,
         Supplier<List<String>> unreachableNodes,
         WaitingCopies waitingCopies,
-        FailingDisks failingDisks) {
+        FailingDisks failingDisks,
+        Supplier<@Nullable LocalBoot> localBoot) {
+
+    record LocalBoot(long bootId, BooleanSupplier hasHungDisk) {}
+
     /** Free space and capacity are published when they have changed by this fraction of the capacity, as every node reads each write. */
     private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
 
@@ -32,12 +40,15 @@ record Membership(
         }
         featureLevels.raiseLevel();
         String path = Znodes.LIVE + "/" + name;
+        LocalBoot boot = caches.getRegionState().featureLevel() >= FeatureLevels.SECOND ? localBoot.get() : null;
         Liveness liveness = new Liveness(
                 availableBytes.getAsLong(),
                 unreachableNodes.get(),
                 Map.of(),
                 waitingCopies.listSmallestCopies(),
-                failingDisks.getLocalRank());
+                failingDisks.getLocalRank(),
+                boot == null ? null : boot.bootId(),
+                boot == null ? null : boot.hasHungDisk().getAsBoolean());
         if (!StoreClient.deleteUnlessOwned(curator, path)) {
             StoreClient.tryWrite(
                     () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
@@ -69,6 +80,8 @@ record Membership(
         return published == null
                 || !published.unreachableNodes().equals(current.unreachableNodes())
                 || published.failingDiskRank() != current.failingDiskRank()
+                || !Objects.equals(published.bootId(), current.bootId())
+                || !Objects.equals(published.hungDisk(), current.hungDisk())
                 || !published.waitingCopies().equals(current.waitingCopies())
                 || Math.abs(published.availableBytes() - current.availableBytes())
                         > registration.capacityBytes() * PUBLISHED_CHANGE_FRACTION;

@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import dev.custody.model.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param replicaCount the groups that it stores or is to receive
  * @param driverNames null if the node last ran a release that did not publish them
  * @param failingDisk whether the node reports that its syncs are far slower than its peers'
+ * @param bootId that of the running process; null if the node is down, and below feature level 2
+ * @param hungDisk whether the node reports that it ignores replication, because its disk does not answer
  */
 public record NodeStatus(
         String name,
@@ -32,4 +35,12 @@ public record NodeStatus(
         int replicaCount,
         int primaryCount,
         @Nullable List<String> driverNames,
-        boolean failingDisk) {}
+        boolean failingDisk,
+        @Nullable Long bootId,
+        boolean hungDisk) {
+
+    /** Returns whether {@code member}, a boot of this node, is running and can acknowledge entries. */
+    public boolean runsBoot(NodeId member) {
+        return live && !hungDisk && member.namesBoot() && (bootId == null || bootId == member.bootId());
+    }
+}

@@ -45,6 +45,7 @@ final class PeerDirectory {
     }
 
     private void receiveIdentity(RegionIdentity peer) {
+        region.recordAcceptance();
         RegionPair pair = region.findRegionPair();
         if (pair != null && !peer.equals(region.findPeerIdentity()) && receivedIdentity.getAndSet(peer) == null) {
             executor.execute(

@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.WaitingCopy;
 import java.util.ArrayList;
@@ -104,6 +105,10 @@ final class PlanningRound {
         return loads.testNode(nodeName, NodeStatus::live);
     }
 
+    boolean isRunning(NodeId member) {
+        return loads.testNode(member.name(), node -> node.runsBoot(member));
+    }
+
     /** Returns whether the node is overdue or has been removed. */
     boolean isLost(String nodeName) {
         return !loads.testNode(nodeName, node -> !overdueNodes.contains(node.name()));
@@ -112,6 +117,7 @@ final class PlanningRound {
     /** Returns whether exactly the group's replicas are in sync, and all are live. */
     boolean isIdle(Placement placement) {
         return placement.inSync().size() == placement.replicas().size()
-                && placement.replicas().stream().allMatch(name -> placement.hasMember(name) && isLive(name));
+                && placement.replicas().stream().allMatch(placement::hasMember)
+                && placement.inSync().stream().allMatch(this::isRunning);
     }
 }

@@ -29,6 +29,7 @@ final class RecoveryFence {
 
     private final CuratorFramework curator;
     private final RegionCaches caches;
+    private final RecoveryNodeList nodeList;
     private volatile boolean isGenerationOutdated = true;
     private volatile long generation;
 
@@ -43,6 +44,11 @@ final class RecoveryFence {
     RecoveryFence(CuratorFramework curator, RegionCaches caches) {
         this.curator = curator;
         this.caches = caches;
+        nodeList = new RecoveryNodeList(curator, caches);
+    }
+
+    RecoveryNodeList getNodeList() {
+        return nodeList;
     }
 
     /** Returns the generation as of the last {@link #fencePlacements}. */
@@ -94,6 +100,7 @@ final class RecoveryFence {
             try {
                 long presentGeneration = fetchGeneration();
                 createRecoveryIds(presentGeneration);
+                nodeList.storePendingOrder(presentGeneration);
                 generation = presentGeneration;
                 StoreClient.awaitResult(caches.placements().synchronizeValues());
             } catch (RegionException unavailable) {
@@ -105,6 +112,7 @@ final class RecoveryFence {
             tryFencePlacements(batch);
             StoreClient.awaitResult(caches.placements().synchronizeValues());
         }
+        nodeList.clearUnneededNodes(generation);
     }
 
     /** Only a new write's zxid is sure to have the present epoch. */
@@ -124,8 +132,12 @@ final class RecoveryFence {
     /** The first node's ID of each generation stays. */
     private void createRecoveryIds(long lastGeneration) {
         LongStream.rangeClosed(1, lastGeneration)
-                .mapToObj(RecoveryIds::formatPath)
-                .forEach(path -> StoreClient.tryWrite(() -> curator.create().forPath(path, RecoveryIds.generateId())));
+                .forEach(number -> StoreClient.tryWrite(() -> curator.transaction()
+                        .forOperations(
+                                curator.transactionOp()
+                                        .create()
+                                        .forPath(RecoveryIds.formatPath(number), RecoveryIds.generateId()),
+                                nodeList.planUnconfirmedEntry(number))));
     }
 
     private List<Placement> listUnfenced() {

@@ -79,6 +79,13 @@ public interface Region {
     /** Like {@link #pairWith}, but accepts another region that has the stored peer's name. The old one is then refused. */
     RegionPair replacePeer(RegionIdentity peer, boolean issuesOddEpochs, Supplier<@Nullable Integer> checkChange);
 
+    /** Returns the region that the peer has adopted in place of this one, or null if none is known. */
+    @Nullable
+    UUID findReplacementId();
+
+    /** Returns whether a node of the peer region answers on this node's link. */
+    boolean isPeerReachable();
+
     RegionWitness getWitness();
 
     /** Applies {@code update} atomically, and blocks until that is durable. {@code checkChange} is as in {@link #pairWith}. */

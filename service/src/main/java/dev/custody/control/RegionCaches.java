@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ record RegionCaches(
         ZnodeCache<MaintenanceWindow> maintenanceWindows,
         ZnodeCache<Integer> stopOrders,
         ZnodeCache<RegionWitness> witness,
+        ZnodeCache<RecoveryNodeList.Entry> recoveryNodes,
+        ZnodeCache<UnlistedCopies.Report> unlistedCopies,
+        ZnodeCache<ReplacementRecord.Entry> replacement,
         ZnodeCache<Placement> placements) {
 
     static RegionCaches createCaches(CuratorFramework curator, Consumer<Throwable> fatalHandler) {
@@ -48,6 +52,10 @@ record RegionCaches(
                 factory.createCache(Znodes.MAINTENANCE, (data, _) -> CBOR.decode(data, MaintenanceWindow.class)),
                 factory.createCache(Znodes.STOP, (_, version) -> version),
                 factory.createCache(Znodes.WITNESS, (data, _) -> CBOR.decode(data, RegionWitness.class)),
+                factory.createCache(
+                        Znodes.RECOVERY_NODES, (data, _) -> CBOR.decode(data, RecoveryNodeList.Entry.class)),
+                factory.createCache(Znodes.UNLISTED, (data, _) -> CBOR.decode(data, UnlistedCopies.Report.class)),
+                factory.createCache(Znodes.REPLACED, (data, _) -> CBOR.decode(data, ReplacementRecord.Entry.class)),
                 new ZnodeCache<>(
                         curator,
                         Znodes.GROUPS,
@@ -66,6 +74,9 @@ record RegionCaches(
                 maintenanceWindows,
                 stopOrders,
                 witness,
+                recoveryNodes,
+                unlistedCopies,
+                replacement,
                 placements);
     }
 
@@ -87,10 +98,14 @@ record RegionCaches(
         return List.copyOf(placements.getValues().values());
     }
 
+    /** Includes the nodes whose registrations a region recovery has lost. They are read first, so none is missed while it registers. */
     List<String> listStorageNodes() {
-        return nodes.getValues().values().stream()
+        List<String> unregisteredNames = RecoveryNodeList.listUnregisteredNodes(this);
+        Stream<String> registeredNames = nodes.getValues().values().stream()
                 .filter(NodeRegistration::storage)
-                .map(NodeRegistration::name)
+                .map(NodeRegistration::name);
+        return Stream.concat(registeredNames, unregisteredNames.stream())
+                .distinct()
                 .toList();
     }
 
@@ -98,14 +113,16 @@ record RegionCaches(
         return listNodes(_ -> true);
     }
 
-    /** Like {@link #listNodes()}, but a node is not live if most of the other live nodes cannot reach it. */
+    /** Like {@link #listNodes()}, but a node is not live if its disk hangs, or most of the other live nodes cannot reach it. */
     List<NodeStatus> listNodesByReachability() {
         List<Liveness> reports = List.copyOf(liveNodes.getValues().values());
-        return listNodes(name -> 2
-                        * reports.stream()
-                                .filter(report -> report.unreachableNodes().contains(name))
-                                .count()
-                <= reports.size() - 1);
+        return listNodes(name -> !hasHungDisk(liveNodes.getValues().get(name))
+                && 2
+                                * reports.stream()
+                                        .filter(report ->
+                                                report.unreachableNodes().contains(name))
+                                        .count()
+                        <= reports.size() - 1);
     }
 
     /** Returns the reports of each group's present primary. */
@@ -152,9 +169,15 @@ record RegionCaches(
                             replicaCounts.getOrDefault(node.name(), 0),
                             primaryCounts.getOrDefault(node.name(), 0),
                             node.driverNames(),
-                            liveness != null && liveness.failingDiskRank() > 0);
+                            liveness != null && liveness.failingDiskRank() > 0,
+                            liveness == null ? null : liveness.bootId(),
+                            hasHungDisk(liveness));
                 })
                 .toList();
+    }
+
+    private static boolean hasHungDisk(@Nullable Liveness liveness) {
+        return liveness != null && Boolean.TRUE.equals(liveness.hungDisk());
     }
 
     private @Nullable Long findMaintenanceEndMillis(String nodeName) {

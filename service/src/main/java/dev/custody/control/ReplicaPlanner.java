@@ -231,8 +231,6 @@ final class ReplicaPlanner {
     }
 
     private List<NodeId> listLiveMembers(Placement placement) {
-        return placement.inSync().stream()
-                .filter(member -> round.isLive(member.name()))
-                .toList();
+        return placement.inSync().stream().filter(round::isRunning).toList();
     }
 }

@@ -119,6 +119,11 @@ final class ShardCatalog implements Catalog {
     }
 
     @Override
+    public boolean isNodeListConfirmed(long generation) {
+        return fence.getNodeList().isConfirmed(generation);
+    }
+
+    @Override
     public List<String> listFailingNodes() {
         return failingDisks.listFailingNodes();
     }

@@ -1,5 +1,6 @@
 package dev.custody.control;
 
+import dev.custody.control.ensemble.History;
 import dev.custody.model.Cbor;
 import dev.custody.model.RegionPair;
 import dev.custody.model.Stored;
@@ -24,7 +25,7 @@ final class Znodes {
     static final String REGION_STATE_PATH = REGION + "/" + REGION_STATE;
 
     /** Has a persistent {@link NodeRegistration} per node. */
-    static final String NODES = "/nodes";
+    static final String NODES = History.NODES_PATH;
 
     /** Has an ephemeral {@link Liveness} per running node. */
     static final String LIVE = "/live";
@@ -40,6 +41,15 @@ final class Znodes {
 
     /** Has at most one child. See {@link ZooKeeperWitnessStore}. */
     static final String WITNESS = "/witness";
+
+    /** Has a child per region recovery, named after its generation. See {@link RecoveryNodeList}. */
+    static final String RECOVERY_NODES = "/recovery-nodes";
+
+    /** Has a persistent child per node that stores copies without a placement. See {@link UnlistedCopies}. */
+    static final String UNLISTED = "/unlisted";
+
+    /** Has at most one child. See {@link ReplacementRecord}. */
+    static final String REPLACED = "/replaced";
 
     /** Has an ephemeral {@link StorageReport} per running node. It has no cache; see {@link StorageReportReader}. */
     static final String REPORTS = "/reports";
@@ -98,13 +108,17 @@ final class Znodes {
      * @param copyBytesByGroup unused; the records of 0.3.0 have it, and outlast an upgrade until their sessions expire
      * @param waitingCopies see {@link WaitingCopies}
      * @param failingDiskRank 0 for a healthy disk; otherwise above the ranks that were published when the disk was found failing
+     * @param bootId like {@code hungDisk}, null below feature level 2
+     * @param hungDisk whether the node ignores replication, because a sync or a read does not return
      */
     record Liveness(
             @Stored("availableBytes") long availableBytes,
             @Stored("unreachableNodes") List<String> unreachableNodes,
             @Stored("copyBytesByGroup") Map<UUID, Long> copyBytesByGroup,
             @Stored("waitingCopies") List<WaitingCopy> waitingCopies,
-            @Stored("failingDiskRank") long failingDiskRank) {
+            @Stored("failingDiskRank") long failingDiskRank,
+            @Stored("bootId") @Nullable Long bootId,
+            @Stored("hungDisk") @Nullable Boolean hungDisk) {
         Liveness {
             unreachableNodes = Objects.requireNonNullElse(unreachableNodes, List.of());
             copyBytesByGroup = Objects.requireNonNullElse(copyBytesByGroup, Map.of());

@@ -26,7 +26,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.jspecify.annotations.Nullable;
@@ -39,16 +41,33 @@ record ZooKeeperMaintenance(
         RegionCaches caches,
         StorageReportReader reportReader,
         GroupCreator groupCreator,
+        RecoveryFence fence,
         EnsembleAccess ensembleAccess,
         ReplicaStatusCollector surveyor,
         Supplier<@Nullable Integer> checkChange)
         implements Maintenance {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperMaintenance.class);
 
+    /** The node that took a {@code region recover} stores its list of nodes just after the quorum has formed. */
+    private static final Duration NODE_LIST_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    @Override
+    public RecoveryStatus getRecoveryStatus() {
+        return new RecoveryStatus(UnlistedCopies.listGroupsByNode(caches), awaitsNodeList());
+    }
+
+    @Override
+    public boolean isUnlistedGroup(String groupName) {
+        return !caches.placements().getValues().containsKey(groupName)
+                && !UnlistedCopies.listHolders(caches, groupName).isEmpty();
+    }
+
     @Override
     public Maintenance restrictToChange(Supplier<@Nullable Integer> newCheckChange) {
         return new ZooKeeperMaintenance(
-                curator, caches, reportReader, groupCreator, ensembleAccess, surveyor, newCheckChange);
+                curator, caches, reportReader, groupCreator, fence, ensembleAccess, surveyor, newCheckChange);
     }
 
     @Override
@@ -139,7 +158,11 @@ record ZooKeeperMaintenance(
                         version,
                         () -> planDeletions(
                                 nodeName,
-                                List.of(caches.drainingNodes(), caches.maintenanceWindows(), caches.nodes()))));
+                                List.of(
+                                        caches.drainingNodes(),
+                                        caches.maintenanceWindows(),
+                                        caches.unlistedCopies(),
+                                        caches.nodes()))));
         String message = "node %s leaves the region, and %d replicas are rebuilt on other nodes"
                 .formatted(nodeName, replicaCount);
         if (isMember) {
@@ -152,8 +175,11 @@ record ZooKeeperMaintenance(
     public List<String> listStallingNodes(List<Placement> placements) {
         List<CompletableFuture<List<String>>> surveys =
                 placements.stream().map(this::surveyStallingNodes).toList();
-        return surveys.stream()
-                .flatMap(survey -> survey.join().stream())
+        Stream<String> unregisteredNames =
+                placements.stream().anyMatch(placement -> placement.recovery().awaitsAllNodes())
+                        ? RecoveryNodeList.listUnregisteredNodes(caches).stream()
+                        : Stream.empty();
+        return Stream.concat(surveys.stream().flatMap(survey -> survey.join().stream()), unregisteredNames)
                 .distinct()
                 .sorted()
                 .toList();
@@ -206,11 +232,23 @@ record ZooKeeperMaintenance(
             } else if (node.replicaCount() > 0 && isDrainBlocked(node.name(), nodes)) {
                 descriptions.put(
                         node.name(),
-                        "no other running storage node has space for %d of its replicas. Next: free space, or add or start a storage node"
-                                .formatted(node.replicaCount()));
+                        "no other running storage node has space for %d of its replicas%s. Next: free space, or add or start a storage node"
+                                .formatted(node.replicaCount(), describeKeptTargets(node.name())));
             }
         }
         return descriptions;
+    }
+
+    private String describeKeptTargets(String nodeName) {
+        List<String> holderNames = caches.listPlacements().stream()
+                .filter(placement -> placement.replicas().contains(nodeName))
+                .flatMap(placement -> placement.recovery().keptTerms().keySet().stream())
+                .distinct()
+                .toList();
+        return holderNames.isEmpty()
+                ? ""
+                : ", except perhaps %s, whose kept copies must be resolved first"
+                        .formatted(NameLists.abbreviateNames(holderNames));
     }
 
     /** Lists the chosen targets that lack the space for a group which is leaving {@code nodeName}. */
@@ -253,15 +291,25 @@ record ZooKeeperMaintenance(
             boolean dryRun) {
         QuorumBarrier.awaitCommittedWrites(curator);
         groupCreator.awaitFence();
+        awaitNodeList();
         for (String nodeName : lostNodes) {
             if (!caches.nodes().getValues().containsKey(nodeName)
+                    && !caches.listStorageNodes().contains(nodeName)
                     && countReplicas(nodeName) == 0
                     && listKeptGroups(nodeName).isEmpty()) {
                 throw createRefusal("node %s is not known in this region; see `custody node list`".formatted(nodeName));
             }
         }
         return new GroupRecoveryOrder(
-                        curator, caches, surveyor, lostNodes, acceptDataLoss, confirmedRisks, dryRun, checkChange)
+                        curator,
+                        caches,
+                        groupCreator,
+                        surveyor,
+                        lostNodes,
+                        acceptDataLoss,
+                        confirmedRisks,
+                        dryRun,
+                        checkChange)
                 .recoverGroups(groupNames);
     }
 
@@ -272,7 +320,10 @@ record ZooKeeperMaintenance(
 
     @Override
     public RegionRecoveryResult recoverRegion(
-            List<String> lostMembers, @Nullable String confirmedRisk, boolean dryRun) {
+            List<String> lostMembers, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun) {
+        if (fence.findConfirmedGeneration() != null && awaitsNodeList()) {
+            return confirmNodeList(statedNodes, confirmedRisk, dryRun);
+        }
         EmbeddedMember localMember = ensembleAccess.localMember();
         if (localMember == null) {
             throw new RegionException(
@@ -281,7 +332,7 @@ record ZooKeeperMaintenance(
                             + ensembleAccess.ensemble().listNames(),
                     null);
         }
-        RecoveryPlan plan = ensembleAccess.planRecovery();
+        RecoveryPlan plan = ensembleAccess.planRecovery(statedNodes);
         if (!plan.feasible()) {
             throw createRefusal(plan.message());
         }
@@ -293,9 +344,42 @@ record ZooKeeperMaintenance(
                 throw createRefusal(GroupRecoveryOrder.describeChangedRisk(plan.message()));
             }
             LOG.warn("an operator ordered a region recovery: {}", plan.message());
+            fence.getNodeList().recordOrder(statedNodes);
             localMember.orderRecovery(plan.lostMembers());
         }
         return new RegionRecoveryResult(plan.lostMembers(), plan.message());
+    }
+
+    private boolean awaitsNodeList() {
+        return !fence.getNodeList().isConfirmed(fence.getGeneration());
+    }
+
+    private void awaitNodeList() {
+        long startNanos = System.nanoTime();
+        while (awaitsNodeList()) {
+            if (System.nanoTime() - startNanos > NODE_LIST_TIMEOUT.toNanos()) {
+                throw createRefusal(
+                        "the region was recovered, and may have forgotten nodes; confirm them with `custody region recover --region %s`"
+                                .formatted(caches.getRegionState().name()));
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** Completes a recovery whose order was lost with the node that took it. */
+    private RegionRecoveryResult confirmNodeList(
+            List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun) {
+        String message = "region %s has been recovered, and its groups wait for the list of its nodes. %s"
+                .formatted(
+                        caches.getRegionState().name(),
+                        RecoveryPlan.describeNodeList(caches.nodes().getValues().keySet(), statedNodes));
+        if (!dryRun) {
+            if (confirmedRisk != null && !confirmedRisk.equals(message)) {
+                throw createRefusal(GroupRecoveryOrder.describeChangedRisk(message));
+            }
+            fence.getNodeList().confirmNodes(fence.getGeneration(), statedNodes);
+        }
+        return new RegionRecoveryResult(List.of(), message);
     }
 
     /** Returns the version of {@link Znodes#DRAINING}, which every change of a node raises. The caches are at least as new. */
@@ -357,9 +441,11 @@ record ZooKeeperMaintenance(
     }
 
     private List<String> listKeptGroups(String nodeName) {
-        return caches.listPlacements().stream()
+        Stream<String> placedNames = caches.listPlacements().stream()
                 .filter(placement -> placement.recovery().keptTerms().containsKey(nodeName))
-                .map(Placement::groupName)
+                .map(Placement::groupName);
+        return Stream.concat(
+                        placedNames, UnlistedCopies.listGroupsByNode(caches).getOrDefault(nodeName, List.of()).stream())
                 .toList();
     }
 

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperRegion implements Region, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperRegion.class);
     private static final Duration CANDIDACY_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration LINK_CHECK_INTERVAL = Duration.ofMillis(500);
     private static final Duration PUBLISH_INTERVAL = Duration.ofSeconds(5);
     private static final Duration SYNCHRONIZATION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_CACHE_AGE = SYNCHRONIZATION_INTERVAL.multipliedBy(2);
@@ -57,6 +58,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private final StopOrder stopOrder = new StopOrder();
     private final FailingDisks failingDisks;
     private final RecoveryFence fence;
+    private final UnlistedCopies unlistedCopies;
+    private final ReplacementRecord replacementRecord;
     private final GroupCreator groupCreator;
     private final ControllerElection election;
     private final String nodeName;
@@ -68,6 +71,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     private volatile long synchronizedNanos = System.nanoTime();
 
     private volatile List<String> unreachableNodes = List.of();
+    private volatile Membership.@Nullable LocalBoot localBoot;
+    private volatile boolean isPeerReachable;
 
     public ZooKeeperRegion(
             String name,
@@ -96,7 +101,10 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
                 availableBytes,
                 () -> unreachableNodes,
                 waitingCopies,
-                failingDisks);
+                failingDisks,
+                () -> localBoot);
+        unlistedCopies = new UnlistedCopies(curator, caches, nodeName);
+        replacementRecord = new ReplacementRecord(curator, caches.replacement());
         fence = new RecoveryFence(curator, caches);
         groupCreator = new GroupCreator(curator, caches, reportReader, fence, placementWorker);
         election = new ControllerElection(curator, caches.controllerCandidates(), registration.name(), electionWorker);
@@ -119,6 +127,11 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         });
     }
 
+    /** Adds the boot and the state of its disk to this node's liveness. Call it before {@link #join}. */
+    public void setLocalBoot(long bootId, BooleanSupplier hasHungDisk) {
+        localBoot = new Membership.LocalBoot(bootId, hasHungDisk);
+    }
+
     /** Publishes this node as registered and live, replacing what an earlier boot left, and keeps it so. */
     public void join() throws InterruptedException {
         awaitStopOfNodesWithoutLevel();
@@ -137,6 +150,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
         });
         sessionWorker.scheduleRepeatedly(PUBLISH_INTERVAL, this::publishNode);
         sessionWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, reporter::publishReport);
+        sessionWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, unlistedCopies::publishReport);
         fence.recordConnectionChange();
         placementWorker.scheduleRepeatedly(SYNCHRONIZATION_INTERVAL, fence::fencePlacements);
     }
@@ -167,7 +181,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
 
     public Maintenance createMaintenance(EnsembleAccess ensembleAccess, ReplicaStatusCollector surveyor) {
         return new ZooKeeperMaintenance(
-                curator, caches, reportReader, groupCreator, ensembleAccess, surveyor, () -> null);
+                curator, caches, reportReader, groupCreator, fence, ensembleAccess, surveyor, () -> null);
     }
 
     /** Tasks that are queued on {@code loop} after this call find the catalog loaded. */
@@ -181,6 +195,9 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     /** Exchanges node directories with the peer region. Call it on {@code loop}, which owns {@code linkNetwork}. */
     public void startPeerDirectory(EventLoop loop, Network linkNetwork) {
         new PeerDirectory(this, linkNetwork, sessionWorker).start(loop);
+        loop.scheduleRepeatedly(
+                LINK_CHECK_INTERVAL,
+                () -> isPeerReachable = linkNetwork.listNodes().stream().anyMatch(linkNetwork::isReachable));
     }
 
     /** Publishes the nodes that this one cannot reach, although they may reach ZooKeeper. {@code loop} owns {@code network}. */
@@ -203,6 +220,44 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     /** Publishes a shard's copies that wait for space, so that the controller chooses other nodes. {@code copies} runs on {@code loop}. */
     public void followWaitingCopies(int shardIndex, EventLoop loop, Supplier<List<WaitingCopy>> copies) {
         loop.scheduleRepeatedly(PUBLISH_INTERVAL, () -> setWaitingCopies(shardIndex, copies.get()));
+    }
+
+    /** Publishes a shard's copies that have no placement. Call it on {@code loop}, where {@code groupNames} runs. */
+    public void followUnlistedCopies(int shardIndex, EventLoop loop, Supplier<List<String>> groupNames) {
+        Runnable recordCopies = () -> unlistedCopies.recordCopies(shardIndex, groupNames.get());
+        loop.execute(recordCopies);
+        loop.scheduleRepeatedly(PUBLISH_INTERVAL, recordCopies);
+    }
+
+    /** Stores that the peer {@code peerId} has refused this region in favour of {@code replacementId}. It does not block. */
+    public void recordReplacement(UUID peerId, UUID replacementId) {
+        if (isConnected() && !replacementId.equals(replacementRecord.findReplacementId(peerId))) {
+            sessionWorker.execute(
+                    () -> replacementRecord.storeEntry(new ReplacementRecord.Entry(peerId, replacementId)));
+        }
+    }
+
+    /** Call it for a message from the peer, which has therefore accepted this region. */
+    void recordAcceptance() {
+        if (isConnected() && findReplacementId() != null) {
+            sessionWorker.execute(replacementRecord::deleteEntry);
+        }
+    }
+
+    @Override
+    public @Nullable UUID findReplacementId() {
+        RegionIdentity peer = findPeerIdentity();
+        return peer == null ? null : replacementRecord.findReplacementId(peer.id());
+    }
+
+    @Override
+    public boolean isPeerReachable() {
+        return isPeerReachable;
+    }
+
+    /** Lists the peers that this region has replaced. */
+    public List<UUID> listReplacedPeerIds() {
+        return caches.getRegionState().replacedPeerIds();
     }
 
     void setWaitingCopies(int shardIndex, List<WaitingCopy> copies) {
@@ -335,7 +390,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     @Override
     public @Nullable RegionPair findRegionPair() {
         RegionState state = findState();
-        return state == null ? null : state.findPair();
+        RegionPair pair = state == null ? null : state.findPair();
+        return pair != null && findReplacementId() != null ? pair.markReplaced() : pair;
     }
 
     @Override

@@ -262,6 +262,7 @@ final class DataPlane implements GroupClient, AttachmentLister, ReplicaStatusCol
         shutdown.addShard(loop, shard.getReplicaManager());
         region.followStoredCopies(
                 regionNetwork.getLocalNode(), shardIndex, loop, shard.getReplicaManager()::listStoredCopies);
+        region.followUnlistedCopies(shardIndex, loop, shard.getReplicaManager()::listUnlistedCopies);
         region.followWaitingCopies(shardIndex, loop, shard.getReplicaManager()::listWaitingCopies);
         if (shardIndex == 0) {
             region.startPeerDirectory(loop, linkNetwork);

@@ -114,6 +114,7 @@ public final class Node {
                 region,
                 ensembleAccess,
                 dataPlane,
+                dataPlane,
                 dataPlane.getInstruments(),
                 security.tls(),
                 witness));
@@ -140,6 +141,7 @@ public final class Node {
         region.connect();
         directory.bindToRegion(region.getId());
         region.followStopOrders(() -> exitForRegionStop(monitor));
+        region.setLocalBoot(nodeId.bootId(), dataPlane.getInstruments()::hasHungDisk);
         region.join();
         dataPlane.start(region, auditTrail, witness);
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));

@@ -1,6 +1,7 @@
 package dev.custody.node;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import dev.custody.control.NodeRegistration;
 import dev.custody.control.RegionIdentity;
@@ -12,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 
 /** Keeps the transports' addresses equal to those in the configuration store. */
 record Routes(ZooKeeperRegion region, NodeSecurity security, Transport regionTransport, Transport linkTransport) {
@@ -19,6 +21,8 @@ record Routes(ZooKeeperRegion region, NodeSecurity security, Transport regionTra
 
     /** Opens the transports for traffic, so all handlers must be registered. {@code worker} may block on DNS. */
     void start(Worker worker) {
+        linkTransport.setReplacementListener(
+                (peerId, replacementId) -> region.recordReplacement(UUID.fromString(peerId), replacementId));
         updateRoutes();
         region.addTopologyListener(() -> worker.execute(this::updateRoutes));
         worker.scheduleRepeatedly(DNS_REFRESH_INTERVAL, this::updateRoutes);
@@ -34,6 +38,10 @@ record Routes(ZooKeeperRegion region, NodeSecurity security, Transport regionTra
             security.setPeerRegion(peer.name());
             linkTransport.setNodeAddresses(resolveAddresses(peer.linkAddresses()));
             linkTransport.setRegionIds(regionId, peer.id().toString());
+            linkTransport.setReplacedRegionIds(region.listReplacedPeerIds().stream()
+                    .filter(id -> !id.equals(peer.id()))
+                    .map(UUID::toString)
+                    .collect(toSet()));
         }
     }
 

@@ -29,6 +29,9 @@ public interface Catalog {
     /** Lists the region's registered storage nodes, running or not. */
     Collection<String> listStorageNodes();
 
+    /** Returns whether {@link #listStorageNodes} is complete, which after a region recovery only the operator can tell. */
+    boolean isNodeListConfirmed(long generation);
+
     /** Lists the running nodes that report a failing disk, in the order of their reports. Only the first is excluded. */
     List<String> listFailingNodes();
 

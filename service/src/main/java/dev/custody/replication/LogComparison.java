@@ -211,7 +211,8 @@ final class LogComparison {
             List<NodeId> members = new ArrayList<>(placement.inSync());
             members.add(NodeId.createUnverified(newestCopy.get().node().name()));
             replica.proposePlacement(Placements.replaceInSync(placement, members));
-        } else if (survey.isComplete() || hasNewGroupTimedOut()) {
+        } else if ((context.catalog().isNodeListConfirmed(placement.recovery().generation()) && survey.isComplete())
+                || hasNewGroupTimedOut()) {
             proposeTerm(Math.max(findHighestTerm(), findHighestTerm(copies)));
         }
     }

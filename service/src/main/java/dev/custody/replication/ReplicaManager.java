@@ -28,9 +28,11 @@ import dev.custody.runtime.CoalescedTask;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.flow.IntakeCredit;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.GroupStore;
 import dev.custody.storage.ShardStore;
 import dev.custody.transport.Network;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -126,6 +128,24 @@ public final class ReplicaManager {
                 .toList();
     }
 
+    /** Lists the stored groups without a placement, by name or, if the copy has none, by {@link #formatUnnamedGroup}. */
+    public List<String> listUnlistedCopies() {
+        List<String> groupNames = new ArrayList<>();
+        for (UUID groupId : unplacedGroups) {
+            GroupStore store = context.store().openGroup(groupId);
+            Lineage lineage = LocalCopy.readState(store).lineage();
+            if (store.getLog().getLastIndex() > 0) {
+                groupNames.add(lineage == null ? formatUnnamedGroup(groupId) : lineage.groupName());
+            }
+        }
+        return groupNames;
+    }
+
+    /** The result is no valid name of a group. */
+    public static String formatUnnamedGroup(UUID groupId) {
+        return "id:" + groupId;
+    }
+
     /** Lists the copies that wait for space, of the groups whose primary is here. */
     public List<WaitingCopy> listWaitingCopies() {
         return context.unsettledReplicas().stream()
@@ -182,7 +202,10 @@ public final class ReplicaManager {
         boolean involved = Placements.listInvolvedNodes(placement)
                 .contains(context.localNode().name());
         boolean stored = unplacedGroups.remove(groupId) || replicas.containsKey(groupId);
-        if (!involved && !stored) {
+        // A node whose kept copy is gone must withdraw it.
+        boolean isKeptHere =
+                placement.recovery().keptTerms().containsKey(context.localNode().name());
+        if (!involved && !stored && !isKeptHere) {
             return;
         }
         Replica replica = replicas.computeIfAbsent(groupId, _ -> new Replica(context, placement, factory));

@@ -181,6 +181,11 @@ final class Dialer {
 
     private void finishHandshake(Channel channel, Target target, Handshake reply) {
         Handshake request = target.handshake();
+        Handshake.Replacement replacement = reply.replacement();
+        if (replacement != null
+                && replacement.survivorId().equals(target.regionIds().remote())) {
+            target.regionIds().replacementListener().accept(replacement.replacementId());
+        }
         if (!attempts.contains(channel)
                 || reply.findRefusal(target.regionIds(), request.sender().name()) != null
                 || !reply.sender().name().equals(request.receiverName())) {

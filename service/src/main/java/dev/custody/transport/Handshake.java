@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,12 @@ record Handshake(
         @Wire(4) int shardIndex,
         @Wire(5) boolean bulk,
         @Wire(6) boolean usesBulkLoop,
-        @Wire(7) byte @Nullable [] padding) {
+        @Wire(7) byte @Nullable [] padding,
+        @Wire(8) @Nullable Replacement replacement) {
+
+    /** Refuses the dialing node, because the region {@code survivorId} has replaced that node's region. */
+    record Replacement(@Wire(1) String survivorId, @Wire(2) UUID replacementId) {}
+
     /** The {@code shardIndex} of a {@link HeartbeatPeer}'s connection. */
     static final int ALL_SHARDS = -1;
 
@@ -51,7 +57,7 @@ record Handshake(
     }
 
     Handshake(String regionId, NodeId sender, String receiverName, int shardIndex, boolean bulk, boolean usesBulkLoop) {
-        this(regionId, sender, receiverName, shardIndex, bulk, usesBulkLoop, null);
+        this(regionId, sender, receiverName, shardIndex, bulk, usesBulkLoop, null, null);
     }
 
     static Handshake decodeBody(byte[] body) throws IOException {
@@ -82,8 +88,17 @@ record Handshake(
                         .encodeBody());
     }
 
+    /** The reply names no region, so that a release which does not know {@link Replacement} refuses it too. */
+    ByteBuf encodeReplacement(RegionIds regionIds, NodeId localNode) {
+        var refusal = new Replacement(regionIds.local(), UUID.fromString(regionIds.remote()));
+        return Frames.encodeFrame(
+                new Handshake("", localNode, sender.name(), shardIndex, bulk, usesBulkLoop, null, refusal)
+                        .encodeBody());
+    }
+
     Handshake withPadding() {
-        return new Handshake(regionId, sender, receiverName, shardIndex, bulk, usesBulkLoop, new byte[PADDING_BYTES]);
+        return new Handshake(
+                regionId, sender, receiverName, shardIndex, bulk, usesBulkLoop, new byte[PADDING_BYTES], null);
     }
 
     /** Returns why the node {@code localName} must refuse this handshake, or null if it may accept it. */

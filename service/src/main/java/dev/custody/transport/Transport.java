@@ -6,12 +6,16 @@ import dev.custody.runtime.NettyEventLoop;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.security.ChannelSecurity;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +49,8 @@ public final class Transport {
     private final List<NettyNetwork> networks;
     private Map<String, InetSocketAddress> addresses = Map.of();
     private volatile @Nullable RegionIds regionIds;
+    private volatile Set<String> replacedRegionIds = Set.of();
+    private volatile BiConsumer<String, UUID> replacementListener = (_, _) -> {};
     private long nextRefusalLogNanos = System.nanoTime();
 
     /** {@code messageTypes} are the sealed interfaces of all the protocols that the node receives. */
@@ -83,8 +89,26 @@ public final class Transport {
      * {@link Scope#REGION}. A change closes all connections.
      */
     public synchronized void setRegionIds(String localRegionId, String remoteRegionId) {
-        regionIds = new RegionIds(localRegionId, remoteRegionId);
+        RegionIds present = regionIds;
+        if (present == null
+                || !present.local().equals(localRegionId)
+                || !present.remote().equals(remoteRegionId)) {
+            regionIds = new RegionIds(
+                    localRegionId,
+                    remoteRegionId,
+                    replacementId -> replacementListener.accept(remoteRegionId, replacementId));
+        }
         publishRoutes();
+    }
+
+    /** Sets the former remote regions, whose nodes are told that the present one has replaced them. */
+    public void setReplacedRegionIds(Set<String> ids) {
+        replacedRegionIds = Set.copyOf(ids);
+    }
+
+    /** {@code listener}, which must not block, receives the remote region's ID and that of the local region's replacement. */
+    public void setReplacementListener(BiConsumer<String, UUID> listener) {
+        replacementListener = listener;
     }
 
     /** Replaces the addressable nodes. Host names must be resolved already: an event loop cannot wait for DNS. */
@@ -125,10 +149,16 @@ public final class Transport {
     }
 
     private void routeChannel(Channel channel, Handshake handshake) {
-        String refusal = handshake.findRefusal(regionIds, localNode.name());
+        RegionIds currentRegionIds = regionIds;
+        String refusal = handshake.findRefusal(currentRegionIds, localNode.name());
         if (refusal != null) {
             logRefusal(channel, handshake, refusal);
-            channel.close();
+            if (currentRegionIds != null && replacedRegionIds.contains(handshake.regionId())) {
+                channel.writeAndFlush(handshake.encodeReplacement(currentRegionIds, localNode))
+                        .addListener(ChannelFutureListener.CLOSE);
+            } else {
+                channel.close();
+            }
             return;
         }
         channel.config().setAutoRead(false);

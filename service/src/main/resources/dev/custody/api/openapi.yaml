@@ -333,7 +333,7 @@ paths:
       summary: Form a ZooKeeper quorum without lost members
       description: >-
         Send it to a node in zookeeper_members, which serves it even while it is not ready. A dry run names the lost
-        members and says what could be lost.
+        members and says what could be lost. While the status has awaits_node_list, it only confirms the nodes.
       parameters:
         - $ref: '#/components/parameters/DryRun'
       requestBody:
@@ -1712,7 +1712,7 @@ components:
       required: [groups, lost_nodes]
       properties:
         groups: {type: array, items: {$ref: '#/components/schemas/Name'}}
-        lost_nodes: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Name'}}
+        lost_nodes: {type: array, items: {$ref: '#/components/schemas/Name'}, description: Empty only if all groups are in unlisted_copies}
         accept_data_loss: {type: boolean, default: false}
         confirmed_risks:
           description: >-
@@ -1740,6 +1740,10 @@ components:
       properties:
         region: {$ref: '#/components/schemas/Name'}
         lost_members: {type: array, items: {$ref: '#/components/schemas/Name'}}
+        nodes:
+          description: Nodes that the recovered configuration may lack. The request confirms that the region has no other
+          type: [array, 'null']
+          items: {$ref: '#/components/schemas/Name'}
         confirmed_risk:
           description: The message of a dry run. With this key, the recovery is refused if the present message differs
           type: [string, 'null']
@@ -1976,6 +1980,12 @@ components:
           type: object
           additionalProperties: {type: array, items: {type: string}}
           description: By node, the groups whose copies there may hold acknowledged writes that the group lacks
+        unlisted_copies:
+          type: object
+          additionalProperties: {type: array, items: {type: string}}
+          description: By node, the groups that it stores although the catalog has forgotten them. A copy without a name is id:UUID
+        awaits_node_list: {type: boolean, description: Whether the groups wait until a region recovery confirms the list of nodes}
+        replaced_by: {type: [string, 'null'], format: uuid, description: The region that the peer has adopted in place of this one}
         blocked_drains:
           type: object
           additionalProperties: {type: string}
@@ -2009,6 +2019,8 @@ components:
           description: The regions that this one has given up
           type: array
           items: {type: string, format: uuid}
+        peer_reachable: {type: boolean, description: Whether a node of the peer answers on the answering node's link}
+        replaced_by: {type: [string, 'null'], format: uuid, description: The region that the peer has adopted in place of this one}
     GroupSpec:
       type: object
       properties:

@@ -74,6 +74,8 @@ class CapacityRoutesTest {
                 0,
                 0,
                 null,
+                false,
+                null,
                 false);
     }
 }

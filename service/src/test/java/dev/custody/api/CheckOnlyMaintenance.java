@@ -61,8 +61,19 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
     }
 
     @Override
-    public RegionRecoveryResult recoverRegion(List<String> lostMembers, String confirmedRisk, boolean dryRun) {
+    public RegionRecoveryResult recoverRegion(
+            List<String> lostMembers, List<String> statedNodes, String confirmedRisk, boolean dryRun) {
         throw runCheck();
+    }
+
+    @Override
+    public RecoveryStatus getRecoveryStatus() {
+        return new RecoveryStatus(Map.of(), false);
+    }
+
+    @Override
+    public boolean isUnlistedGroup(String groupName) {
+        return false;
     }
 
     private RuntimeException runCheck() {

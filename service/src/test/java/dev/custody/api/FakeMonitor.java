@@ -68,4 +68,9 @@ final class FakeMonitor implements NodeMonitor {
     public List<MissingReplica> listMissingReplicas() {
         return missingReplicas;
     }
+
+    @Override
+    public List<MissingReplica> probeMissingReplicas() {
+        return missingReplicas;
+    }
 }

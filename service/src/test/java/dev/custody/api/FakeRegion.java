@@ -93,6 +93,8 @@ final class FakeRegion implements Region, GroupClient {
     volatile Duration standDownDelay = Duration.ZERO;
     volatile RecoveryState recovery = RecoveryState.NONE;
     RegionIdentity peerIdentity;
+    volatile UUID replacementId;
+    volatile boolean isLinkUp;
     volatile Integer pairingChangeCount;
 
     Group getGroup(String name) {
@@ -272,6 +274,8 @@ final class FakeRegion implements Region, GroupClient {
                 groups.size(),
                 groups.size(),
                 List.of("postgres"),
+                false,
+                null,
                 false));
     }
 
@@ -334,6 +338,16 @@ final class FakeRegion implements Region, GroupClient {
     @Override
     public RegionPair findRegionPair() {
         return pair;
+    }
+
+    @Override
+    public UUID findReplacementId() {
+        return replacementId;
+    }
+
+    @Override
+    public boolean isPeerReachable() {
+        return isLinkUp;
     }
 
     @Override

@@ -394,4 +394,15 @@ class JobRoutesTest {
 
         api.expectError("POST", "/v1/jobs", RESYNC.formatted("{'all': true}"), ApiError.Code.UNAVAILABLE);
     }
+
+    @Test
+    void refusesTakeoverInReplacedRegionUnlessForced() {
+        api.region.replacementId = new UUID(1, 2);
+        String request = "{'request_id': 'r1', 'action': 'takeover', 'groups': {'names': ['b']}, 'force': %s}";
+
+        assertThat(api.expectError("POST", "/v1/jobs", request.formatted(false), ApiError.Code.REFUSED))
+                .contains("has replaced with region_id=" + api.region.replacementId, "--force");
+        assertThat(api.post("/v1/jobs", request.formatted(true), JobView.class).requestId())
+                .isEqualTo("r1");
+    }
 }

@@ -178,4 +178,15 @@ class RegionRoutesTest {
 
         assertThat(view.predecessorIds()).isEqualTo(isReplaced ? List.of() : predecessorIds);
     }
+
+    @Test
+    void refusesToReplacePeerWhoseLinkAnswersAlthoughNoGroupDoes() {
+        String request = "{'name': 'south', 'region_id': '%s', 'link_addresses': {'south-1': 'host:1'}, 'replace': %s}";
+        api.post("/v1/region/pair", request.formatted(new UUID(1, 2), false), RegionView.class);
+        api.region.isLinkUp = true;
+
+        assertThat(api.expectError(
+                        "POST", "/v1/region/pair", request.formatted(new UUID(3, 4), true), ApiError.Code.REFUSED))
+                .contains("still answers");
+    }
 }

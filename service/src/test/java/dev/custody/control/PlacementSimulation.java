@@ -228,6 +228,8 @@ final class PlacementSimulation {
                         0,
                         0,
                         List.of(),
+                        false,
+                        null,
                         false))
                 .toList();
     }

@@ -673,6 +673,8 @@ class ReplicaPlannerTest {
                         0,
                         0,
                         List.of(),
+                        false,
+                        null,
                         false));
     }
 

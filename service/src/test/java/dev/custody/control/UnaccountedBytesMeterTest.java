@@ -54,6 +54,23 @@ class UnaccountedBytesMeterTest {
 
     private static NodeStatus createNode(String name, long usedBytes) {
         return new NodeStatus(
-                name, null, true, true, false, null, "", "", "", "", 1000, 1000 - usedBytes, 0, 0, List.of(), false);
+                name,
+                null,
+                true,
+                true,
+                false,
+                null,
+                "",
+                "",
+                "",
+                "",
+                1000,
+                1000 - usedBytes,
+                0,
+                0,
+                List.of(),
+                false,
+                null,
+                false);
     }
 }

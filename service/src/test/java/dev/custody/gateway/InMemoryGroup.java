@@ -87,6 +87,11 @@ public final class InMemoryGroup {
             }
 
             @Override
+            public boolean isNodeListConfirmed(long generation) {
+                return true;
+            }
+
+            @Override
             public List<String> listFailingNodes() {
                 return List.of();
             }

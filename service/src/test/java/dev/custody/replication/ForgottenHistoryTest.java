@@ -84,6 +84,35 @@ class ForgottenHistoryTest extends GroupFixture {
         assertThat(getPlacement().recovery().keptTerms()).isEmpty();
     }
 
+    @Test
+    void listsStoredGroupThatTheCatalogHasForgotten() {
+        String groupName = getPlacement().groupName();
+        wipeFirstTwoNodes();
+        region.getCatalog().forgetPlacement(groupId);
+
+        startNodes("n1", "n3");
+        runForSeconds(1);
+
+        assertThat(region.getNode("n3").getManager().listUnlistedCopies()).containsExactly(groupName);
+        assertThat(region.getNode("n1").getManager().listUnlistedCopies()).isEmpty();
+    }
+
+    @Test
+    void withdrawsKeptCopyOfReplacedDiskOnNodeThatIsNoReplica() {
+        placeGroupAnewWithoutThirdNode();
+        startNodes("n3");
+        region.waitUntil(
+                "n3 keeps its copy",
+                () -> !getPlacement().recovery().keptTerms().isEmpty());
+
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+        runForSeconds(10);
+
+        assertThat(getPlacement().recovery().keptTerms()).isEmpty();
+        assertThat(region.getNode("n3").storesGroup(groupId)).isFalse();
+    }
+
     /** Stores the placement that release 0.4.0 chose for a new group. */
     private UUID startGroupInTermOne(List<String> replicas) {
         UUID newId = region.getCatalog().createPlacement("earlier", replicas);

@@ -82,6 +82,23 @@ class RecoveryTest extends GroupFixture {
     }
 
     @Test
+    void waitsForNodeWhoseRegistrationTheRecoveryHasLost() {
+        List<Placement> catalogBackup = moveToSpareNodes();
+        cutPower("n3", "n4", "n5");
+        region.getCatalog().recoverRegion(catalogBackup);
+        region.getCatalog().forgetNode("n5");
+        wipeNodes("n3", "n4");
+        startNodes("n1", "n2");
+
+        assertGroupStallsForSeconds(20);
+        region.getCatalog().confirmNodes(List.of("n5"));
+        assertGroupStallsForSeconds(20);
+
+        startNodes("n5");
+        assertGroupConvergesWith(8);
+    }
+
+    @Test
     void recoveryUsesCopyThatRolledBackPlacementDoesNotName() {
         List<Placement> catalogBackup = moveToSpareNodes();
         cutPower("n3", "n4", "n5");

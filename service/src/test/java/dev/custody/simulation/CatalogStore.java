@@ -34,6 +34,7 @@ public final class CatalogStore {
     private final Set<String> nodeNames = new TreeSet<>();
     private final Set<View> failingViews = new LinkedHashSet<>();
     private long generation;
+    private boolean isNodeListConfirmed = true;
     private int featureLevel = FeatureLevels.SUPPORTED;
     private Consumer<String> placementRequestHandler = _ -> {};
     private ProposalObserver proposalObserver = (_, _, _) -> () -> {};
@@ -84,6 +85,17 @@ public final class CatalogStore {
     /** Returns to content from before the group was placed. No node may be running. */
     public void forgetPlacement(UUID groupId) {
         placements.remove(groupId);
+    }
+
+    /** Forgets a registration as a region recovery can, until the operator has confirmed the list of nodes. */
+    public void forgetNode(String nodeName) {
+        nodeNames.remove(nodeName);
+        isNodeListConfirmed = false;
+    }
+
+    public void confirmNodes(List<String> statedNodes) {
+        nodeNames.addAll(statedNodes);
+        isNodeListConfirmed = true;
     }
 
     public void setFeatureLevel(int level) {
@@ -204,6 +216,11 @@ public final class CatalogStore {
         @Override
         public Collection<String> listStorageNodes() {
             return CatalogStore.this.listStorageNodes();
+        }
+
+        @Override
+        public boolean isNodeListConfirmed(long generation) {
+            return isNodeListConfirmed;
         }
 
         @Override

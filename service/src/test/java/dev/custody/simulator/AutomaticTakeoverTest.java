@@ -39,6 +39,17 @@ final class AutomaticTakeoverTest {
     }
 
     @Test
+    void neverActsInRegionThatKnowsOfItsReplacement() {
+        pair.enableAutomaticTakeover(PERIOD);
+        cutLinkFor(Duration.ofSeconds(1));
+        pair.south.region().markReplaced();
+
+        pair.scheduler.runFor(PERIOD.multipliedBy(3));
+
+        assertThat(getSouthState()).isEqualTo(CustodyState.STANDBY);
+    }
+
+    @Test
     void staysArmedThroughAFailoverDuringTheCut() {
         pair.enableAutomaticTakeover(PERIOD);
         cutLinkFor(Duration.ofSeconds(10));

@@ -43,7 +43,7 @@ final class SimulatedRegion {
     private static final int NODE_COUNT = 3;
 
     private final Scheduler scheduler;
-    private final RegionPair pair;
+    private RegionPair pair;
     private final NetworkFabric network;
     private final NetworkFabric link;
     private final CatalogStore catalog;
@@ -226,5 +226,9 @@ final class SimulatedRegion {
         return IntStream.rangeClosed(1, NODE_COUNT)
                 .mapToObj(number -> regionName + "-" + number)
                 .toList();
+    }
+
+    void markReplaced() {
+        pair = pair.markReplaced();
     }
 }

@@ -10,7 +10,11 @@ import dev.custody.transport.Transport.Scope;
 import dev.custody.transport.wire.ProtobufCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -160,5 +164,24 @@ final class TransportTest {
         var node = new TestNode(id, scope, port);
         nodes.add(node);
         return node;
+    }
+
+    @Test
+    void tellsReplacedRegionOfItsReplacementWithoutConnecting() {
+        UUID replacementId = new UUID(1, 2);
+        var notices = new ConcurrentHashMap<String, UUID>();
+        try (var survivor = new TestNode(new NodeId("north-1", 1), Transport.Scope.LINK, 0);
+                var replaced = new TestNode(new NodeId("south-1", 1), Transport.Scope.LINK, 0)) {
+            survivor.transport.setRegionIds("north", replacementId.toString());
+            survivor.transport.setReplacedRegionIds(Set.of("former-south"));
+            replaced.transport.setReplacementListener(notices::put);
+            replaced.transport.setRegionIds("former-south", "north");
+            replaced.addRoute("north-1", survivor.address);
+
+            await().until(() -> !notices.isEmpty());
+
+            assertThat(notices).isEqualTo(Map.of("north", replacementId));
+            assertThat(replaced.isReachable("north-1")).isFalse();
+        }
     }
 }

@@ -168,6 +168,15 @@ public final class ApiClient {
         return sendRequest("/v1/region", null, RegionView.class);
     }
 
+    /** Returns null for a region that does not answer too, so that the caller's own request reports or retries that. */
+    public @Nullable UUID findReplacementId() {
+        try {
+            return getRegion().replacedBy();
+        } catch (ApiException _) {
+            return null;
+        }
+    }
+
     public RegionView pairRegion(PairRequest request) {
         return sendChange("/v1/region/pair", request, RegionView.class, false);
     }

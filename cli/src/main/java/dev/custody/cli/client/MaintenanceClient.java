@@ -125,10 +125,11 @@ public final class MaintenanceClient {
                 () -> region.sendChange(path, new RebuildRequest(nodeNames), RebuildView.class, dryRun));
     }
 
-    public RegionRecoveryView recoverRegion(List<String> lostMembers, @Nullable String confirmedRisk, boolean dryRun) {
+    public RegionRecoveryView recoverRegion(
+            List<String> lostMembers, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun) {
         return region.sendRequestToStartingNode(
                 "/v1/region/recover?dry_run=" + dryRun,
-                new RegionRecoveryRequest(region.getRegionName(), lostMembers, confirmedRisk),
+                new RegionRecoveryRequest(region.getRegionName(), lostMembers, statedNodes, confirmedRisk),
                 RegionRecoveryView.class);
     }
 

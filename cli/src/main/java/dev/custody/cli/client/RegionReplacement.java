@@ -37,7 +37,7 @@ public record RegionReplacement(RegionView survivor, RegionView replacement, Lis
         List<GroupView> groups = cluster.getRegion(survivor.name())
                 .queryGroups(GroupSelection.ALL)
                 .groups();
-        if (groups.stream().anyMatch(RegionReplacement::reachesPeer)) {
+        if (survivor.peerReachable() || groups.stream().anyMatch(RegionReplacement::reachesPeer)) {
             throw new ApiException(
                     ApiError.Code.REFUSED,
                     "the present peer of region %s still answers; stop its nodes before replacing it"

@@ -27,8 +27,12 @@ final class GroupRecoverCommand extends MaintenanceCommand {
     @Option(names = "--region", required = true, paramLabel = "REGION", description = "The region of the lost nodes.")
     private String regionName;
 
-    @Option(names = "--lost", required = true, split = ",", paramLabel = "NODE", description = "A lost node.")
-    private List<String> lostNodes;
+    @Option(
+            names = "--lost",
+            split = ",",
+            paramLabel = "NODE",
+            description = "A lost node. Only an unlisted group needs none.")
+    private List<String> lostNodes = new ArrayList<>();
 
     @Option(
             names = "--accept-data-loss",
@@ -44,6 +48,8 @@ final class GroupRecoverCommand extends MaintenanceCommand {
     int runMaintenance(MaintenanceClient client) {
         if (allGroups != groupNames.isEmpty()) {
             throw new CommandException(ExitCode.USAGE, "pass either group names or --all");
+        } else if (allGroups && lostNodes.isEmpty()) {
+            throw new CommandException(ExitCode.USAGE, "--all needs --lost");
         }
         GroupRecoveryView plan =
                 client.recoverGroups(new GroupRecoveryRequest(groupNames, lostNodes, acceptDataLoss, null), true);

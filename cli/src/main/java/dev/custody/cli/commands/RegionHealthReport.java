@@ -5,6 +5,7 @@ import static dev.custody.cli.commands.Formats.formatCount;
 import static dev.custody.cli.commands.Formats.formatDuration;
 import static dev.custody.cli.commands.Formats.formatEnum;
 import static dev.custody.cli.commands.Formats.formatList;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.EnsembleHealth.MemberState;
@@ -118,6 +119,7 @@ final class RegionHealthReport {
                                         + "  To give a copy up: custody group recover GROUP --region %1$s --lost %2$s --accept-data-loss%n"
                                         + "  To continue from it instead, name the group's other replicas in --lost.%n")
                                 .formatted(status.region(), nodeName, String.join(", ", groupNames))));
+        text.append(formatRollback(status));
         status.failingDiskNodes()
                 .forEach(nodeName -> text.append(
                         "Node %2$s has a failing disk. To move its replicas: custody node drain %2$s --region %1$s%n"
@@ -136,6 +138,25 @@ final class RegionHealthReport {
                             formatCount(seeding.groupCount(), "group"),
                             formatBytes(seeding.remainingBytes()),
                             formatDuration(seeding.remainingSeconds())));
+        }
+        return text.toString();
+    }
+
+    private static String formatRollback(RegionStatus status) {
+        var text = new StringBuilder();
+        requireNonNullElse(status.unlistedCopies(), Map.<String, List<String>>of())
+                .forEach((nodeName, groupNames) ->
+                        text.append(("Node %2$s stores groups that the catalog of %1$s has forgotten: %3$s%n"
+                                        + "  To use them: custody group recover GROUP --region %1$s --accept-data-loss%n")
+                                .formatted(status.region(), nodeName, String.join(", ", groupNames))));
+        if (status.awaitsNodeList()) {
+            text.append("The groups of %s wait until you confirm its nodes: custody region recover --region %1$s%n"
+                    .formatted(status.region()));
+        }
+        if (status.replacedBy() != null) {
+            text.append(
+                    "These nodes are the former region %s, which its peer has replaced with region_id=%s. They refuse custody commands.%n"
+                            .formatted(status.region(), status.replacedBy()));
         }
         return text.toString();
     }

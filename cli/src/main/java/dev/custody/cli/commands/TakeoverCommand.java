@@ -2,6 +2,7 @@ package dev.custody.cli.commands;
 
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.model.JobAction;
+import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -12,11 +13,24 @@ final class TakeoverCommand extends JobSubmitCommand {
 
     @Option(
             names = "--force",
-            description = "Take over although the peer is reachable and active, or a resync is incomplete.")
+            description =
+                    "Take over although the peer is reachable and active, a resync is incomplete, or the region has been replaced.")
     private boolean force;
 
     @Override
     int runCommand(ClusterClient cluster) {
+        if (force) {
+            warnOfReplacement(cluster);
+        }
         return runCustodyJob(cluster, regionName, createOrder(JobAction.TAKEOVER, force));
+    }
+
+    private void warnOfReplacement(ClusterClient cluster) {
+        UUID replacementId = cluster.getRegion(regionName).findReplacementId();
+        if (replacementId != null) {
+            output.printWarning(
+                    "these nodes are the former region %s, which its peer has replaced with region_id=%s, so they lack every later write"
+                            .formatted(regionName, replacementId));
+        }
     }
 }

@@ -79,7 +79,7 @@ class RegionIdentityTest {
         setIdentity(cluster.south, "south", OTHER_ID, NORTH_ID, "0.4.0", SOUTH_ID);
         var view = new RegionView(
                 "north", NORTH_ID, Map.of(), List.of(), "south", true, List.of(), OTHER_ID, List.of(), "0.4.0", 1,
-                List.of());
+                List.of(), false, null);
         List.of(cluster.north, cluster.south).forEach(node -> node.setHandler("/v1/region/pair", _ -> view));
 
         assertThat(cluster.runCommand("region pair --replace --yes").exitCode()).isEqualTo(ExitCode.DONE);
@@ -191,6 +191,8 @@ class RegionIdentityTest {
                         List.of(predecessorIds),
                         version,
                         1,
-                        List.of()));
+                        List.of(),
+                        false,
+                        null));
     }
 }

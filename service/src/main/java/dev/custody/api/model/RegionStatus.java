@@ -3,6 +3,7 @@ package dev.custody.api.model;
 import dev.custody.model.WitnessStatus;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  *     have lost their copies; empty without a quorum
  * @param failingDiskNodes the nodes that are up, and whose syncs are far slower than their peers'
  * @param keptCopies by node, the groups whose copies there may hold acknowledged writes that the group lacks
+ * @param unlistedCopies by node, the groups that it stores although the catalog has forgotten them; null from 0.4.0
+ * @param awaitsNodeList whether the groups wait until a {@code region recover} confirms the list of nodes
+ * @param replacedBy see {@link RegionView}
  * @param blockedDrains by draining node, why its remaining replicas cannot move, and the next step
  * @param groupCountByState keyed by custody state; like {@code groupCountByProtection}, it omits unavailable groups
  */
@@ -41,6 +45,9 @@ public record RegionStatus(
         List<String> awaitedNodes,
         List<String> failingDiskNodes,
         Map<String, List<String>> keptCopies,
+        @Nullable Map<String, List<String>> unlistedCopies,
+        boolean awaitsNodeList,
+        @Nullable UUID replacedBy,
         Map<String, String> blockedDrains,
         int splitGroupCount,
         Map<String, Integer> groupCountByStall,

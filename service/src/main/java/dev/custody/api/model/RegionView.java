@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param version the answering node's release; null before 0.3.0
  * @param featureLevel the highest that all the region's nodes support
  * @param replacedRegionIds the regions that this one has given up; null before 0.5.0
+ * @param peerReachable whether a node of the peer answers on the answering node's link
+ * @param replacedBy the region that the peer has adopted in place of this one, once this one has learned of it
  */
 public record RegionView(
         String name,
@@ -29,4 +31,6 @@ public record RegionView(
         @Nullable List<UUID> predecessorIds,
         @Nullable String version,
         int featureLevel,
-        @Nullable List<UUID> replacedRegionIds) {}
+        @Nullable List<UUID> replacedRegionIds,
+        boolean peerReachable,
+        @Nullable UUID replacedBy) {}

@@ -52,9 +52,9 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
         reasonListener.accept(null);
     }
 
-    /** Asks all members for their state. */
-    public RecoveryPlan planRecovery() {
-        return RecoveryPlan.planRecovery(ensemble, RecoveryPort.fetchReports(ensemble));
+    /** Asks all members for their state. {@code statedNodes} are the region's nodes according to the operator. */
+    public RecoveryPlan planRecovery(List<String> statedNodes) {
+        return RecoveryPlan.planRecovery(ensemble, RecoveryPort.fetchReports(ensemble), statedNodes);
     }
 
     /** Asks all members, and returns the phases of those that answer, by name. */

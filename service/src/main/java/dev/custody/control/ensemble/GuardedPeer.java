@@ -227,7 +227,12 @@ final class GuardedPeer extends QuorumPeer {
                     .daemon()
                     .start(this::redialUntilInterrupted);
             try {
-                electingHistory = new History(getCurrentEpoch(), getLastLoggedZxid(), readRecoveryIds());
+                electingHistory = new History(
+                        getCurrentEpoch(),
+                        getLastLoggedZxid(),
+                        readRecoveryIds(),
+                        false,
+                        History.readNodeNames(database.getDataTree()));
                 startNanos = System.nanoTime();
                 stuckLeaderId = NO_LEADER;
                 Vote winner = super.lookForLeader();

@@ -3,6 +3,8 @@ package dev.custody.control.ensemble;
 import dev.custody.model.Wire;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
@@ -11,13 +13,18 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * @param epoch ZooKeeper's {@code currentEpoch}, which is unrelated to custody epochs
  * @param zxid the last transaction logged; 0 for a newly initialized database, and -1 without a database
  * @param recoveryIds the database's {@link RecoveryIds}, which do not affect the order
+ * @param nodeNames the nodes that the database has registered; empty from releases up to 0.4.0
  * @param truncated the member has lost transactions that it had synced, and so may have acknowledged
  */
 public record History(
         @Wire(1) long epoch,
         @Wire(2) long zxid,
         @Wire(3) List<String> recoveryIds,
-        @Wire(4) boolean truncated) implements Comparable<History> {
+        @Wire(4) boolean truncated,
+        @Wire(5) List<String> nodeNames)
+        implements Comparable<History> {
+    public static final String NODES_PATH = "/nodes";
+
     static final History NONE = new History(-1, -1);
     static final History UNREACHABLE = new History(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -39,7 +46,18 @@ public record History(
     }
 
     public History(long epoch, long zxid, List<String> recoveryIds) {
-        this(epoch, zxid, recoveryIds, false);
+        this(epoch, zxid, recoveryIds, false, List.of());
+    }
+
+    static List<String> readNodeNames(DataTree tree) {
+        DataNode parent = tree.getNode(NODES_PATH);
+        if (parent == null) {
+            return List.of();
+        }
+        // ZooKeeper changes the children under this lock.
+        synchronized (parent) {
+            return parent.getChildren().stream().sorted().toList();
+        }
     }
 
     /** Returns whether the member has data, and is not known to have lost any. */

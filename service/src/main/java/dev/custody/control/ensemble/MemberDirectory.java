@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 record MemberDirectory(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
 
-    private record LoadedDatabase(long zxid, List<String> recoveryIds) {}
+    private record LoadedDatabase(long zxid, List<String> recoveryIds, List<String> nodeNames) {}
 
     FileTxnSnapLog openLog(Consumer<Throwable> fatalHandler) throws IOException {
         return new DurableSnapLog(path, fatalHandler);
@@ -55,7 +55,7 @@ record MemberDirectory(Path path) {
                         Long.toHexString(zxid),
                         Long.toHexString(syncedZxid));
             }
-            return new History(epoch, zxid, database.recoveryIds(), syncedZxid > zxid);
+            return new History(epoch, zxid, database.recoveryIds(), syncedZxid > zxid, database.nodeNames());
         } catch (IOException | RuntimeException exception) {
             LOG.error(
                     "the ZooKeeper database in {} is damaged, and will be copied from another member", path, exception);
@@ -105,7 +105,10 @@ record MemberDirectory(Path path) {
         };
         ZKDatabase database = new ZKDatabase(log);
         try {
-            return new LoadedDatabase(database.loadDataBase(), RecoveryIds.readIds(database.getDataTree()));
+            return new LoadedDatabase(
+                    database.loadDataBase(),
+                    RecoveryIds.readIds(database.getDataTree()),
+                    History.readNodeNames(database.getDataTree()));
         } finally {
             database.close();
         }

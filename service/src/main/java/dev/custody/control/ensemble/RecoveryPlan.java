@@ -1,9 +1,12 @@
 package dev.custody.control.ensemble;
 
 import dev.custody.control.ensemble.MemberReport.Phase;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What {@code region recover} would do.
@@ -12,7 +15,7 @@ import java.util.Objects;
  * @param message what could be lost or, unless the plan is {@code feasible}, why not and what to do
  */
 public record RecoveryPlan(boolean feasible, List<String> lostMembers, String message) {
-    static RecoveryPlan planRecovery(Ensemble ensemble, List<MemberReport> reports) {
+    static RecoveryPlan planRecovery(Ensemble ensemble, List<MemberReport> reports, List<String> statedNodes) {
         List<String> reachableNames = reports.stream().map(MemberReport::name).toList();
         List<String> lostMembers = ensemble.listNames().stream()
                 .filter(name -> !reachableNames.contains(name))
@@ -38,10 +41,18 @@ public record RecoveryPlan(boolean feasible, List<String> lostMembers, String me
                                     ensemble.getQuorumSize() - reports.size(),
                                     lostMembers));
         }
-        return new RecoveryPlan(true, lostMembers, describeRisk(ensemble, reports));
+        return new RecoveryPlan(true, lostMembers, describeRisk(ensemble, reports, statedNodes));
     }
 
-    private static String describeRisk(Ensemble ensemble, List<MemberReport> reports) {
+    /** States the list of nodes that the operator confirms as complete. */
+    public static String describeNodeList(Collection<String> registeredNodes, List<String> statedNodes) {
+        Set<String> nodeNames = new TreeSet<>(registeredNodes);
+        nodeNames.addAll(statedNodes);
+        return "Confirm that %s are all the region's nodes: groups continue from the newest copy on these. Pass any other in --nodes"
+                .formatted(nodeNames);
+    }
+
+    private static String describeRisk(Ensemble ensemble, List<MemberReport> reports, List<String> statedNodes) {
         List<MemberReport> holders = reports.stream()
                 .filter(report -> !getHistory(report).isEmpty())
                 .sorted(Comparator.comparing(RecoveryPlan::getHistory, History.RECOVERY_ORDER))
@@ -56,14 +67,15 @@ public record RecoveryPlan(boolean feasible, List<String> lostMembers, String me
                 .filter(name -> !holderNames.contains(name))
                 .toList();
         return ("region %s continues from the configuration on %s (zxid 0x%x), without the data of %s. %s. "
-                        + "Lost changes can be new groups, jobs, the pairing and in-sync sets; a group whose in-sync set "
-                        + "is outdated can lose acknowledged writes if its newest replica is gone too")
+                        + "Lost changes can be new groups and nodes, jobs, the pairing and in-sync sets; a group whose in-sync set "
+                        + "is outdated can lose acknowledged writes if its newest replica is gone too. %s")
                 .formatted(
                         ensemble.region(),
                         holders.getLast().name(),
                         getHistory(holders.getLast()).zxid(),
                         otherNames,
-                        describeLostChanges(ensemble, holders));
+                        describeLostChanges(ensemble, holders),
+                        describeNodeList(getHistory(holders.getLast()).nodeNames(), statedNodes));
     }
 
     private static String describeLostChanges(Ensemble ensemble, List<MemberReport> holders) {

@@ -49,7 +49,7 @@ public final class AutomaticTakeover {
         GroupState state = context.getProposed();
         updateDamping(nowMillis, state);
         Long periodMillis = findPeriodMillis(state);
-        boolean shouldBeArmed = periodMillis != null && isPeerProtected(state);
+        boolean shouldBeArmed = periodMillis != null && !context.getRegions().replaced() && isPeerProtected(state);
         if (shouldBeArmed != state.isTakeoverArmed()) {
             context.propose(new GroupCommand.ArmTakeover(shouldBeArmed));
         } else if (shouldBeArmed

@@ -94,15 +94,28 @@ public final class LocalNodeMonitor implements NodeMonitor {
     }
 
     @Override
+    public List<MissingReplica> probeMissingReplicas() {
+        List<Placement> placements = node.region().listPlacements();
+        Redundancy redundancy =
+                Redundancy.fromNodes(node.id(), node.region().listNodes()).probeMembers(placements, node.surveyor());
+        return placements.stream()
+                .filter(redundancy::isMissingReplica)
+                .map(redundancy::describeMissingReplica)
+                .toList();
+    }
+
+    @Override
     public List<String> listRestartBlockers() {
         if (!isReady()) {
             return List.of("node %s is not ready".formatted(node.id().name()));
         }
         List<String> blockers = new ArrayList<>();
         var redundancy = Redundancy.fromNodes(node.id(), node.region().listNodes());
-        List<Placement> degraded = node.region().listPlacements().stream()
+        List<Placement> placements = node.region().listPlacements().stream()
                 .filter(redundancy::involvesLocalNode)
-                .filter(redundancy::isMissingReplica)
+                .toList();
+        List<Placement> degraded = placements.stream()
+                .filter(redundancy.probeMembers(placements, node.surveyor())::isMissingReplica)
                 .toList();
         if (!degraded.isEmpty()) {
             blockers.add("%d of this node's groups are missing a replica, such as %s"

@@ -1,5 +1,6 @@
 package dev.custody.node.monitoring;
 
+import dev.custody.control.ReplicaStatusCollector;
 import dev.custody.control.ZooKeeperRegion;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.group.rpc.GroupClient;
@@ -17,6 +18,7 @@ public record MonitoredNode(
         ZooKeeperRegion region,
         EnsembleAccess ensembleAccess,
         GroupClient groupClient,
+        ReplicaStatusCollector surveyor,
         ShardInstruments instruments,
         @Nullable NodeTls tls,
         WitnessAgent witness) {}

@@ -56,7 +56,7 @@ public final class ShardInstruments {
         hungDiskDetectors.add(detector);
     }
 
-    boolean hasHungDisk() {
+    public boolean hasHungDisk() {
         return hungDiskDetectors.stream().anyMatch(BooleanSupplier::getAsBoolean);
     }
 

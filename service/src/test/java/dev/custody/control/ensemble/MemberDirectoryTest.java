@@ -103,7 +103,7 @@ class MemberDirectoryTest {
     void reportsLossOfSyncedTransactionsAtEndOfLog() throws IOException {
         zeroRecords("200000001", "200000002");
 
-        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0001L, List.of(), true));
+        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0001L, List.of(), true, List.of()));
     }
 
     @Test
