@@ -22,7 +22,35 @@ const SUSPENSION_CAUSES = {
 
 /** @param {{groups: import('../model/fleet.js').Group[]}} props */
 export function WriteRestrictionNotices(props) {
-  return h(Fragment, null, h(IsolationNotice, props), h(RestrictionNotices, props), h(SuspensionNotices, props));
+  return h(
+    Fragment,
+    null,
+    h(TakeoverLossNotice, props),
+    h(IsolationNotice, props),
+    h(RestrictionNotices, props),
+    h(SuspensionNotices, props),
+  );
+}
+
+/** @param {{groups: import('../model/fleet.js').Group[]}} props */
+function TakeoverLossNotice({ groups }) {
+  const losses = groups
+    .filter((group) => !group.isStale)
+    .map((group) => ({
+      name: group.name,
+      seconds: Math.max(0, ...[...group.sides.values()].map((side) => side.peer?.takeover_loss_seconds ?? 0)),
+    }))
+    .filter((loss) => loss.seconds > 0);
+  const maxSeconds = Math.ceil(Math.max(0, ...losses.map((loss) => loss.seconds)));
+  const names = abbreviateNames(losses.map((loss) => loss.name));
+  return (
+    losses.length > 0 &&
+    h(
+      Notice,
+      { tone: 'danger', title: `The takeover of ${formatCount(losses.length, 'group')} needs an operator.` },
+      `The witness has lost the active region, but a takeover may lose up to ${maxSeconds} s of writes: ${names}.`,
+    )
+  );
 }
 
 /** @param {{groups: import('../model/fleet.js').Group[]}} props */

@@ -179,7 +179,7 @@ final class GroupRoutes {
                 status.forkSnapshot(),
                 peer == null
                         ? null
-                        : new GroupView.Peer(peer.reachable(), peer.state(), peer.epoch(), peer.protection()),
+                        : new GroupView.Peer(peer.reachable(), peer.state(), peer.epoch(), peer.protection(), peer.takeoverLossSeconds()),
                 status.priority(),
                 status.labels(),
                 status.runningServers(),

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.model.WriteRestriction;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.WitnessChange;
 import dev.custody.control.ChangeScope;
@@ -49,12 +50,12 @@ record WitnessRoutes(Region region, GroupCalls calls, NodeMonitor monitor) {
         }
         if (change.address() == null) {
             refuseGroups(
-                    WitnessRoutes::mayHold,
+                    detail -> mayHold(detail) || needsWitnessLease(detail),
                     "these groups have on_isolation: hold in region %s, or do not answer: %s. Apply on_isolation: continue, and wait until it is mirrored");
         } else if (change.settingsVersion() > region.getWitness().getSettingsVersion()) {
             refuseGroups(
                     WitnessRoutes::needsWitnessLease,
-                    "these groups have on_isolation: hold in region %s, and cannot reach their standby, so a change would hold their writes: %s. Restore the link first");
+                    "these groups have on_isolation: hold in region %s, and are split or cannot reach their standby, so a change would hold their writes: %s. Restore the link and resync them first");
         }
         if (call.getFlag(DRY_RUN)) {
             applyChange(region.getWitness(), change);
@@ -96,15 +97,18 @@ record WitnessRoutes(Region region, GroupCalls calls, NodeMonitor monitor) {
         return detail == null || (detail.spec() != null && detail.spec().onIsolation() == GroupSpec.OnIsolation.HOLD);
     }
 
-    /** A lease of the new witness counts only once the standby has logged the change. */
+    /** A lease of the new witness counts only once the peer has logged the change, which only a standby does. */
     private static boolean needsWitnessLease(GroupReply.@Nullable Detail detail) {
         GroupReply.Status status = detail == null ? null : detail.status();
-        return status != null
-                && mayHold(detail)
-                && status.state() == CustodyState.ACTIVE
-                && !status.splitBrainRisk()
-                && status.peer() != null
-                && !status.peer().reachable();
+        GroupReply.PeerStatus peer = status == null ? null : status.peer();
+        if (status == null || peer == null || status.state() != CustodyState.ACTIVE) {
+            return false;
+        }
+        if (status.splitBrainRisk() && peer.state() != CustodyState.STANDBY) {
+            // Writes that are held already lose nothing, and must not keep a lost witness from being replaced.
+            return peer.needsWriteLease() && status.writeRestriction() != WriteRestriction.ISOLATED;
+        }
+        return !peer.reachable() && (peer.needsWriteLease() || (mayHold(detail) && !status.splitBrainRisk()));
     }
 
     private WitnessStatus resetWitness(ApiCall call) {

@@ -134,6 +134,11 @@ final class ShardCatalog implements Catalog {
     }
 
     @Override
+    public boolean isConnected() {
+        return curator.getZookeeperClient().isConnected();
+    }
+
+    @Override
     public boolean isPlaced(String groupName) {
         return placedNames.contains(groupName);
     }

@@ -79,7 +79,7 @@ public final class Shard {
                 new BranchBudget(context.loop(), branchLoad),
                 ticker,
                 new PathMonitor(context, ticker, deferredTasks),
-                new OutageMonitor(context, ticker, this::leadsGroup),
+                new OutageMonitor(context, ticker, transfers, this::leadsGroup),
                 primaries);
 
         this.replicaManager = new ReplicaManager(

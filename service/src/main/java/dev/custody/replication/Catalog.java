@@ -20,6 +20,9 @@ public interface Catalog {
     /** {@code callback} receives true once the view holds every placement that was stored before this call, or false if the store is unreachable. */
     void synchronizeView(Consumer<Boolean> callback);
 
+    /** Returns whether this node has a connection to the store, without which it neither changes nor sees a placement. */
+    boolean isConnected();
+
     /** Returns whether the group has a placement, in this shard or another. */
     boolean isPlaced(String groupName);
 

@@ -51,6 +51,9 @@ final class FailureDetector {
 
         boolean replaced;
         boolean stopping;
+        /** From the last reply. */
+        @Nullable
+        Boolean isCatalogConnected;
 
         boolean isAlive() {
             return !replaced && tickCount - lastReplyTick <= SUSPICION_TICKS;
@@ -119,6 +122,16 @@ final class FailureDetector {
     /** Returns whether the boot has announced its exit. The answer never returns to false. */
     boolean isStopping(NodeId node) {
         return node.equals(network.getLocalNode()) ? localNodeStopping : node.namesBoot() && getBoot(node).stopping;
+    }
+
+    /** Returns whether another node's boot has reported no connection to the catalog. It would not learn of a new role. */
+    boolean lacksCatalog(NodeId node) {
+        return Boolean.FALSE.equals(getBoot(node).isCatalogConnected);
+    }
+
+    /** Returns whether another node's boot has reported a connection to the catalog, which 0.4.0 never does. */
+    boolean acceptsHandoverRequest(NodeId node) {
+        return Boolean.TRUE.equals(getBoot(node).isCatalogConnected);
     }
 
     boolean isLocalNodeStopping() {
@@ -236,6 +249,7 @@ final class FailureDetector {
         Peer peer = getPeer(sender.name());
         boolean changed = !boot.isAlive() || !sender.equals(peer.lastResponder) || (reply.stopping() && !boot.stopping);
         boot.stopping |= reply.stopping();
+        boot.isCatalogConnected = reply.isCatalogConnected();
         boot.lastReplyTick = tickCount;
         peer.lastResponder = sender;
         peer.syncMillis = reply.syncMillis();

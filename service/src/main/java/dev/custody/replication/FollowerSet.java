@@ -240,6 +240,9 @@ final class FollowerSet {
         planRangeCopy();
         followers.values().forEach(FollowerProgress::reconcileState);
         updateShortage();
+        if (!context.catalog().isConnected()) {
+            delegateHandover(placement);
+        }
         if (replica.getPendingProposal() == null) {
             Placement proposal = planPlacement(placement, mayAdmitJoiners);
             if (proposal != null) {
@@ -378,6 +381,14 @@ final class FollowerSet {
         return nodes.stream().anyMatch(node -> node.name().equals(nodeName));
     }
 
+    /** The followers would never replace a primary that answers their heartbeats, so the successor is asked to. */
+    private void delegateHandover(Placement placement) {
+        NodeId successor = chooseSuccessor(placement);
+        if (successor != null && context.detector().acceptsHandoverRequest(successor)) {
+            context.outbox().send(successor, new ReplicationMessage.HandoverRequest(primary.getGroupId(), primary.getTerm()));
+        }
+    }
+
     private @Nullable Placement planPlacement(Placement placement, boolean mayAdmitJoiners) {
         NodeId successor = chooseSuccessor(placement);
         if (successor != null && context.handovers().tryStartHandover(replica)) {
@@ -486,6 +497,7 @@ final class FollowerSet {
         List<NodeId> successors = (hasUndamagedMember() ? listSuccessors() : listLessDamagedMembers())
                 .stream()
                         .filter(member -> !context.detector().isStopping(member) && !isExcluded(member))
+                        .filter(member -> !context.detector().lacksCatalog(member))
                         .toList();
         if (successors.isEmpty()
                 || (awaitsRejoiningSource() && !context.detector().isLocalNodeStopping())) {
@@ -499,11 +511,11 @@ final class FollowerSet {
             List<NodeId> successorsWithSpace = successors.stream()
                     .filter(member -> !shortage.isFull(member))
                     .toList();
-            return successorsWithSpace.size() >= Placements.getMinInSyncCount(placement)
-                    ? successorsWithSpace.getFirst()
-                    : null;
+            if (successorsWithSpace.size() >= Placements.getMinInSyncCount(placement)) {
+                return successorsWithSpace.getFirst();
+            }
         }
-        if (!requestedSuccessorNames.isEmpty()) {
+        if (isFull || !requestedSuccessorNames.isEmpty()) {
             return successors.stream()
                     .filter(member -> requestedSuccessorNames.contains(member.name()))
                     .findFirst()

@@ -43,7 +43,7 @@ final class LeaseTable {
         startMillis = loop.getMonotonicMillis();
     }
 
-    LeaseReply answerRequest(NodeId requester, LeaseRequest request, ShardStore store) {
+    LeaseReply answerRequest(NodeId requester, LeaseRequest request, ShardStore store, boolean isCatalogConnected) {
         PairState pair = getPair(requester);
         boolean granted = !detector.isReplaced(requester) && pair.revokedTerms.isEmpty();
         if (granted) {
@@ -59,7 +59,8 @@ final class LeaseTable {
                 store.getStateBudget().getLocalUsage(),
                 store.getExtendedBytes(),
                 store.measureSyncMillis(),
-                detector.selectRunningNodes(request.silentNodes()));
+                detector.selectRunningNodes(request.silentNodes()),
+                isCatalogConnected);
     }
 
     void recordReply(NodeId grantor, LeaseReply reply) {

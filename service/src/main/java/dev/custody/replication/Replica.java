@@ -212,6 +212,16 @@ final class Replica {
         }
     }
 
+    void receiveHandoverRequest(NodeId sender, long term) {
+        if (term == placement.term()
+                && term == copy.getTerm()
+                && sender.equals(placement.primary())
+                && placement.inSync().contains(context.localNode())
+                && pendingProposal == null) {
+            proposePlacement(Placements.handOver(placement, context.localNode()));
+        }
+    }
+
     void receiveReport(NodeId sender, LogReport report) {
         if (report.placementVersion() == placement.version() && LogComparison.isDue(context, placement)) {
             getComparison().receiveReport(sender, report);

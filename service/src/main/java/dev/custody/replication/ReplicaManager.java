@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.replication.ReplicationMessage.HandoverRequest;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
@@ -263,7 +264,7 @@ public final class ReplicaManager {
         long bootId = context.localNode().bootId();
         if (message instanceof LeaseRequest request) {
             context.detector().recordRequest(sender);
-            LeaseReply reply = context.leases().answerRequest(sender, request, context.store());
+            LeaseReply reply = context.leases().answerRequest(sender, request, context.store(), context.catalog().isConnected());
             boolean isUrgent = context.outbox().recordReportedSpace(sender, reply.availableBytes());
             context.detector().sendMessage(sender.name(), reply, request.batched() && !isUrgent);
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {
@@ -317,6 +318,8 @@ public final class ReplicaManager {
                 runOnReplica(groupId, replica -> replica.getHoleVerifier().answerRequest(sender, request));
             case ExtentReply reply ->
                 runOnReplica(groupId, replica -> replica.getHoleVerifier().receiveReply(sender, reply));
+            case HandoverRequest request ->
+                runOnReplica(groupId, replica -> replica.receiveHandoverRequest(sender, request.term()));
             case RevokeLease revocation -> {
                 runOnReplica(groupId, replica -> replica.raiseTerm(revocation.term()));
                 context.outbox().send(sender, new LeaseRevoked(groupId, revocation.term()));

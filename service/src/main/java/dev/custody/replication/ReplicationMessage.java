@@ -47,6 +47,7 @@ public sealed interface ReplicationMessage extends Message {
      * @param extendedBytes see {@link dev.custody.storage.ShardStore#getExtendedBytes}; here and in a batch
      * @param syncMillis see {@link dev.custody.storage.ShardStore#measureSyncMillis}
      * @param runningNodes those of the request's {@code silentNodes} whose heartbeats still reach the sender
+     * @param isCatalogConnected see {@link Catalog#isConnected}; null from 0.4.0, which does not read {@link HandoverRequest}
      */
     @Wire(16)
     record LeaseReply(
@@ -58,7 +59,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(6) StateBudget.@Nullable Usage stateUsage,
             @Wire(7) long extendedBytes,
             @Wire(20) long syncMillis,
-            @Wire(21) List<NodeId> runningNodes)
+            @Wire(21) List<NodeId> runningNodes,
+            @Wire(70) @Nullable Boolean isCatalogConnected)
             implements ReplicationMessage {}
 
     /**
@@ -200,6 +202,10 @@ public sealed interface ReplicationMessage extends Message {
     /** Tells a former primary that {@code term} exists, which ends its lease on this group. */
     @Wire(18)
     record RevokeLease(@Wire(1) UUID groupId, @Wire(2) long term) implements ReplicaMessage {}
+
+    /** The primary of {@code term} cannot store its handover, and asks the receiver to propose it. */
+    @Wire(370)
+    record HandoverRequest(@Wire(1) UUID groupId, @Wire(2) long term) implements ReplicaMessage {}
 
     @Wire(19)
     record LeaseRevoked(@Wire(1) UUID groupId, @Wire(2) long term) implements ReplicaMessage {}

@@ -17,6 +17,8 @@ public final class Witness {
 
     /** What this run knows of one region, under the record's settings. */
     private static final class Contact {
+        final long creationMillis;
+
         @Nullable
         Long lastRequestMillis;
 
@@ -27,6 +29,15 @@ public final class Witness {
 
         /** Whether this run has revoked the region, and has granted it no lease since. */
         boolean isRevoked;
+
+        Contact(long nowMillis) {
+            creationMillis = nowMillis;
+        }
+
+        /** An earlier run may have heard a region that this one has not. */
+        long getLatestPossibleRequestMillis() {
+            return lastRequestMillis == null ? creationMillis : lastRequestMillis;
+        }
 
         void recordRequest(long nowMillis) {
             if (lastRequestMillis == null || nowMillis - lastRequestMillis > MAX_REQUEST_GAP_MILLIS) {
@@ -53,19 +64,19 @@ public final class Witness {
     public WitnessReply handleRequest(WitnessRequest request, long nowMillis) {
         String refusal = findRefusal(request);
         if (refusal != null) {
-            return new WitnessReply(bootId, record, false, false, refusal);
+            return new WitnessReply(bootId, record, false, false, refusal, null);
         }
         RegionWitness stored = request.stored();
         if (stored.getSettingsVersion() > record.settingsVersion()) {
             contacts.clear();
         }
         updateRecord(record.mergeWith(stored.record()));
-        Contact sender = contacts.computeIfAbsent(request.region(), _ -> new Contact());
-        Contact peer = contacts.computeIfAbsent(request.peerRegion(), _ -> new Contact());
+        Contact sender = contacts.computeIfAbsent(request.region(), _ -> new Contact(nowMillis));
+        Contact peer = contacts.computeIfAbsent(request.peerRegion(), _ -> new Contact(nowMillis));
         sender.recordRequest(nowMillis);
         sender.hasSentCopy |= stored.bootId() == bootId;
         if (!sender.hasSentCopy || !(peer.hasSentCopy || stored.resetBootId() == bootId)) {
-            return new WitnessReply(bootId, record, false, false, null);
+            return new WitnessReply(bootId, record, false, false, null, null);
         }
         sender.isRevoked = false;
         if (request.reachesPeer() && request.region().equals(record.revokedRegion())) {
@@ -79,7 +90,8 @@ public final class Witness {
         }
         boolean isRevocationStored =
                 stored.record().getRevocation(request.peerRegion()) == record.getRevocation(request.peerRegion());
-        return new WitnessReply(bootId, record, true, peer.isRevoked && isRevocationStored, null);
+        Long peerSilenceMillis = request.asksPeerSilence() == null ? null : nowMillis - peer.getLatestPossibleRequestMillis();
+        return new WitnessReply(bootId, record, true, peer.isRevoked && isRevocationStored, null, peerSilenceMillis);
     }
 
     private @Nullable String findRefusal(WitnessRequest request) {

@@ -18,8 +18,16 @@ public final class WitnessAgent {
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
     private static final long NO_DEMAND = -1;
 
-    /** The last reply that granted a lease. {@code peerRevocation} is 0 unless it allows a takeover. */
-    private record Lease(long settingsVersion, long revocation, long peerRevocation, long endMillis) {}
+    /** A witness of 0.4.0 fails each request that asks for the peer's silence, so only a few renewals may ask it. */
+    private static final long SILENCE_QUERY_BACKOFF_MILLIS = 10_000;
+
+    /**
+     * The last reply that granted a lease.
+     *
+     * @param peerRevocation 0 unless the reply allows a takeover
+     * @param peerContactMillis the witness has not heard the peer after this time; null if it did not say
+     */
+    private record Lease(long settingsVersion, long revocation, long peerRevocation, long endMillis, @Nullable Long peerContactMillis) {}
 
     private final EventLoop loop;
     private final WitnessStore store;
@@ -28,6 +36,9 @@ public final class WitnessAgent {
 
     /** The highest waived revocation of the standbys that have asked since the last request. */
     private final AtomicLong demand = new AtomicLong(NO_DEMAND);
+
+    private volatile long silenceQueryEndMillis = Long.MIN_VALUE;
+    private long nextSilenceQueryMillis = Long.MIN_VALUE;
 
     private volatile @Nullable Lease lease;
     private volatile WitnessStatus status = WitnessStatus.NONE;
@@ -75,6 +86,13 @@ public final class WitnessAgent {
         return false;
     }
 
+    /** Returns the monotonic time after which the witness has not heard the peer, or null. The next renewals ask for it. */
+    public @Nullable Long findPeerContactMillis(long nowMillis) {
+        silenceQueryEndMillis = nowMillis + Leases.HOLDER_MILLIS;
+        Lease current = lease;
+        return current != null && nowMillis < current.endMillis() ? current.peerContactMillis() : null;
+    }
+
     public WitnessStatus getStatus() {
         RegionWitness entry = store.getEntry();
         WitnessStatus current = status;
@@ -96,18 +114,23 @@ public final class WitnessAgent {
             scheduleRenewal();
             return;
         }
+        long requestMillis = loop.getMonotonicMillis();
+        boolean asksPeerSilence = requestMillis >= nextSilenceQueryMillis && requestMillis < silenceQueryEndMillis;
         var request = new WitnessRequest(
                 pair.localRegion(),
                 pair.peerRegion(),
                 entry,
                 reachesPeer.getAsBoolean(),
-                waivedRevocation == NO_DEMAND ? null : waivedRevocation);
-        long requestMillis = loop.getMonotonicMillis();
+                waivedRevocation == NO_DEMAND ? null : waivedRevocation,
+                asksPeerSilence ? true : null);
         channel.sendRequest(address, request)
                 .whenComplete((reply, failure) -> loop.execute(() -> {
                     if (failure == null) {
                         handleReply(request, requestMillis, reply);
                     } else {
+                        if (asksPeerSilence) {
+                            nextSilenceQueryMillis = loop.getMonotonicMillis() + SILENCE_QUERY_BACKOFF_MILLIS;
+                        }
                         status = describeContact(entry, State.UNREACHABLE, failure.getMessage());
                         scheduleRenewal();
                     }
@@ -123,11 +146,13 @@ public final class WitnessAgent {
         }
         WitnessRecord record = reply.record();
         if (reply.grantsLease()) {
+            Long silenceMillis = reply.peerSilenceMillis();
             lease = new Lease(
                     record.settingsVersion(),
                     record.getRevocation(request.region()),
                     reply.isPeerRevoked() ? record.getRevocation(request.peerRegion()) : 0,
-                    requestMillis + Leases.HOLDER_MILLIS);
+                    requestMillis + Leases.HOLDER_MILLIS,
+ silenceMillis == null ? null : loop.getMonotonicMillis() - silenceMillis);
         }
         RegionWitness merged = entry.mergeReply(reply);
         status = describeContact(merged, reply.grantsLease() ? State.LEASED : State.AWAITING_PEER, null);

@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isPeerRevoked whether the requester has stored the peer's last revocation, and no lease has followed it
  * @param refusal why the witness does not serve the requester at all
+ * @param peerSilenceMillis a lower bound on the time since the peer's last request; null unless the request asked for it
  */
 public record WitnessReply(
         @Stored("bootId") long bootId,
         @Stored("record") WitnessRecord record,
         @Stored("grantsLease") boolean grantsLease,
         @Stored("isPeerRevoked") boolean isPeerRevoked,
-        @Stored("refusal") @Nullable String refusal) {
+        @Stored("refusal") @Nullable String refusal,
+        @Stored("peerSilenceMillis") @Nullable Long peerSilenceMillis) {
     public WitnessReply {
         requireNonNull(record, "record");
     }

@@ -1522,6 +1522,9 @@ components:
         state: {$ref: '#/components/schemas/CustodyState'}
         epoch: {type: integer, format: int64}
         protection: {$ref: '#/components/schemas/Protection'}
+        takeover_loss_seconds:
+          description: The span of writes that a takeover may lose, if the witness has lost the peer and this span prevents an automatic takeover
+          type: [number, 'null']
     JobList:
       type: object
       properties:

@@ -66,6 +66,26 @@ class WitnessRoutesTest {
         assertThat(api.region.getWitness().address()).isEqualTo("other:1");
     }
 
+    @Test
+    void refusesAChangeThatWouldHoldWritesDuringASplit() {
+        api.post("/v1/witness", ADDITION, WitnessStatus.class);
+        api.post("/v1/groups/apply", HOLDING_GROUP, ApplyResult.class);
+        String change = "{'address': 'other:1', 'settings_version': 6}";
+        api.region.getGroup("a").split = true;
+
+        api.region.getGroup("a").peer = describeActivePeer(true);
+        api.expectError("POST", "/v1/witness", change, ApiError.Code.REFUSED);
+
+        api.region.getGroup("a").peer = describeActivePeer(false);
+        api.post("/v1/witness", change, WitnessStatus.class);
+        assertThat(api.region.getWitness().address()).isEqualTo("other:1");
+    }
+
+    private static GroupReply.PeerStatus describeActivePeer(boolean needsWriteLease) {
+        return new GroupReply.PeerStatus(
+                true, CustodyState.ACTIVE, 2, new UUID(0, 1), Protection.SPLIT, false, needsWriteLease, null);
+    }
+
     private static GroupReply.PeerStatus describeStandby(boolean isReachable) {
         return new GroupReply.PeerStatus(
                 isReachable, CustodyState.STANDBY, 1, new UUID(0, 1), Protection.PROTECTED, false);

@@ -112,6 +112,11 @@ public final class InMemoryGroup {
             }
 
             @Override
+            public boolean isConnected() {
+                return true;
+            }
+
+            @Override
             public boolean isPlaced(String groupName) {
                 return findPlacement(Names.deriveGroupId(groupName)) != null;
             }

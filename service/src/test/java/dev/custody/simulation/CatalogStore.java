@@ -204,6 +204,11 @@ public final class CatalogStore {
         }
 
         @Override
+        public boolean isConnected() {
+            return CatalogStore.this.isConnected(nodeName);
+        }
+
+        @Override
         public boolean isPlaced(String groupName) {
             return placements.containsKey(Names.deriveGroupId(groupName));
         }

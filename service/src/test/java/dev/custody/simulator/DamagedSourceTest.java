@@ -51,6 +51,20 @@ class DamagedSourceTest {
     }
 
     @Test
+    void holdsWritesOnceDamageBlocksTheCatchUpOfALongCut() {
+        flipBlock(pair.north.region().listNodes());
+        pair.scheduler.runFor(Duration.ofSeconds(60));
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.SOURCE_DAMAGED);
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(write).isNotDone();
+    }
+
+    @Test
     void resumesOnceLostBlockIsOverwritten() {
         flipBlock(pair.north.region().listNodes());
         pair.link.healPartitions();

@@ -223,6 +223,26 @@ final class PartialLinkFaultTest {
         assertThat(write).isCompleted();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"SENDER_WITHOUT_LINK", "STANDBY_WITHOUT_LINK"})
+    void replacesAPrimaryWithoutLinkAndCatalog(NodeFault fault) {
+        Site site = fault == NodeFault.SENDER_WITHOUT_LINK ? pair.north : pair.south;
+        SimulatedNode faultyNode = pair.findPrimary(site);
+        site.region().getCatalog().setConnected(faultyNode.getName(), false);
+        injectFault(fault);
+
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+        assertThat(pair.findPrimary(site)).isNotEqualTo(faultyNode);
+
+        // The preferred primary would not learn that the role has returned to it.
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        assertThat(pair.findPrimary(site)).isNotEqualTo(faultyNode);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        pair.awaitMirrored();
+        assertThat(pair.south.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.STANDBY);
+    }
+
     @Test
     void keepsHoldingWritesWhileTheSenderHandsOver() {
         pair.link.setDropFilter(message -> message instanceof MirrorMessage.DeltaChunk);

@@ -1,5 +1,8 @@
 package dev.custody.simulator;
 
+import dev.custody.mirror.link.LinkMessage.CreditGrant;
+import dev.custody.mirror.link.LinkStatus;
+import java.util.stream.Stream;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +53,126 @@ final class RpoSuspensionTest {
         assertThat(status.rpoSuspension()).isNull();
         pair.link.setDropFilter(DeltaChunk.class::isInstance);
         assertHoldsWritesAtRpo(pair.north);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CUT", "SPLIT", "PAUSE", "RESEED"})
+    void holdsWritesOnceAFullStandbyBlocksTheCatchUp(SuspensionReason reason) {
+        startCatchUp(reason);
+
+        pair.south.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+
+        assertHoldsWritesUntilAPause();
+    }
+
+    @Test
+    void holdsWritesOnceLostLargePacketsBlockTheCatchUp() {
+        startCatchUp(SuspensionReason.CUT);
+
+        for (String sender : pair.north.region().listNodeNames()) {
+            pair.south.region().listNodeNames().forEach(receiver -> pair.link.dropBulkMessages(sender, receiver));
+        }
+        pair.link.setDropFilter(_ -> false);
+        pair.scheduler.runFor(Duration.ofSeconds(55));
+
+        assertHoldsWritesUntilAPause();
+    }
+
+    @Test
+    void holdsNoWriteOfACatchUpForAShortShortageOfSpace() {
+        startCatchUp(SuspensionReason.CUT);
+        var writer = new TimedWriter(pair.scheduler, pair.north);
+        long startMillis = pair.scheduler.getTimeMillis();
+
+        pair.south.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.STANDBY_FULL);
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+        pair.south.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(1L << 30));
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+
+        assertThat(writer.measureLongestGapMillis(startMillis)).isLessThan(1_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsNoWriteOfAHealedSplitThatAwaitsItsOperator(boolean isPeerFull) {
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.writeBytes(pair.south, BLOCK_BYTES);
+        if (isPeerFull) {
+            fillStandby(false);
+        }
+        pair.link.healPartitions();
+        List<TimedWriter> writers = (isPeerFull ? Stream.of(pair.north) : Stream.of(pair.north, pair.south))
+                .map(site -> new TimedWriter(pair.scheduler, site))
+                .toList();
+        long startMillis = pair.scheduler.getTimeMillis();
+
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(SuspensionReason.SPLIT);
+        assertThat(writers)
+                .allSatisfy(writer -> assertThat(writer.measureLongestGapMillis(startMillis)).isLessThan(1_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {BLOCK_BYTES, 1 << 20})
+    void holdsNoWriteWhenTheStandbyRegionIsLost(int unmirroredBytes) {
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.writeBytes(pair.north, unmirroredBytes);
+        pair.scheduler.runFor(Duration.ofSeconds(50));
+        var writer = new TimedWriter(pair.scheduler, pair.north);
+        long startMillis = pair.scheduler.getTimeMillis();
+
+        pair.south.region().listNodes().forEach(SimulatedNode::crash);
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        assertThat(writer.measureLongestGapMillis(startMillis)).isLessThan(1_000);
+    }
+
+    /** The link delivers nothing for a while, as when it becomes slow behind a queue of the region's own chunks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 45})
+    void defersACutThatItsOwnChunksExplainUnlessThatHoldsWrites(int unmirroredSeconds) {
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.north.region().getNetwork().setMessageTransform(message -> message instanceof CreditGrant grant
+                ? new CreditGrant(grant.limitBytes(), grant.chunkBytes(), grant.criticalBytes(), new LinkStatus(0, true, 40, 40, 2 << 20), grant.resources())
+                : message);
+        var writer = new TimedWriter(pair.scheduler, pair.north);
+        pair.scheduler.runFor(Duration.ofSeconds(unmirroredSeconds));
+        long startMillis = pair.scheduler.getTimeMillis();
+
+        pair.cutLink();
+        pair.scheduler.runFor(Duration.ofSeconds(12));
+
+        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(unmirroredSeconds == 1 ? null : SuspensionReason.CUT);
+        pair.scheduler.runFor(Duration.ofSeconds(25));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(SuspensionReason.CUT);
+        assertThat(writer.measureLongestGapMillis(startMillis)).isLessThan(1_000);
+    }
+
+    /** The cause has lasted beyond the RPO and has ended. No chunk arrives. */
+    private void startCatchUp(SuspensionReason reason) {
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        Runnable endCause = startCause(reason);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+        endCause.run();
+        byte[] block = new byte[BLOCK_BYTES];
+        pair.scheduler.getRandom().nextBytes(block);
+        pair.awaitWrite(pair.startWrite(pair.north, 1 << 19, block));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(reason);
+    }
+
+    private void assertHoldsWritesUntilAPause() {
+        CompletableFuture<Void> write = pair.startWrite(pair.north, BLOCK_BYTES);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(write).isNotDone();
+        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isNull();
+
+        pair.runJob(pair.north, JobAction.PAUSE_MIRROR);
+        pair.awaitWrite(write);
     }
 
     /** Returns the action that ends the cause. */

@@ -228,15 +228,16 @@ final class StrictPolicyTest {
     }
 
     @Test
-    void defaultPolicyKeepsWritingForAFullStandbyAfterACutThatPassedTheObjective() {
+    void defaultPolicyHoldsWritesForAFullStandbyAfterACutThatPassedTheObjective() {
         applyPolicy(RpoPolicy.ENFORCE);
         startOutage(Outage.STANDBY_FULL);
         pair.cutLink();
         exceedObjective(pair.north);
         pair.link.healPartitions();
         pair.awaitStatus(pair.north, status -> status.protection() == Protection.STANDBY_FULL);
+        pair.scheduler.runFor(Duration.ofSeconds(11));
 
-        assertWritesPassObjective(pair.north);
+        startHeldWrite();
     }
 
     @Test

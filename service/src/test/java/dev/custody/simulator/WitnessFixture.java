@@ -52,6 +52,13 @@ final class WitnessFixture {
                 GROUP_NAME, new GroupRequest.ApplySpec(Json.MAPPER.convertValue(spec, GroupSpec.class), false));
     }
 
+    void applyRpo(Duration rpo) {
+        ObjectNode spec = Json.MAPPER.valueToTree(pair.north.awaitDetail(GROUP_NAME).spec());
+        spec.put("rpo_millis", rpo.toMillis());
+        pair.north.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Json.MAPPER.convertValue(spec, GroupSpec.class), false));
+    }
+
     /** A null {@code address} removes the witness. */
     void changeWitness(Site site, long settingsVersion, String address) {
         site.region().getWitnessStore().updateEntry(_ -> RegionWitness.createSettings(settingsVersion, address));

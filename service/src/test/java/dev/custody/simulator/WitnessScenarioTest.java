@@ -120,6 +120,70 @@ final class WitnessScenarioTest {
     }
 
     @Test
+    void reseedFailsHeldWrites() {
+        takeOverFromIsolatedNorth();
+        CompletableFuture<Void> heldWrite = pair.startWrite(pair.north, 4096);
+        sites.witness.healPath("north");
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, status -> status.protection() == Protection.SPLIT);
+
+        pair.runJob(pair.north, JobAction.RESEED);
+
+        pair.awaitStatus(pair.south, status -> status.protection() == Protection.PROTECTED);
+        assertThat(heldWrite).isCompletedExceptionally();
+        sites.checkSingleWriter();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesTheTakeoverToAnOperatorAfterALongCut(boolean restartsSouth) {
+        startSites(PERIOD, OnIsolation.HOLD);
+        pair.cutLink();
+        sites.runFor(120);
+        assertThat(pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds()).isNull();
+
+        sites.witness.cutPath("north");
+        if (restartsSouth) {
+            pair.restartRegion(pair.south, _ -> {});
+        }
+        sites.runFor(90);
+
+        assertThat(sites.getSouthState()).isEqualTo(CustodyState.STANDBY);
+        assertThat(pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds()).isBetween(120.0, 145.0);
+        // No revocation holds north's writes once it reaches the witness again.
+        sites.witness.healPath("north");
+        sites.runFor(5);
+        checkNorthWrites();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void takesOverAnIdleGroupWithAShortRpo(boolean losesStandbyPrimary) {
+        startSites(Duration.ofSeconds(5), OnIsolation.CONTINUE);
+        sites.northWriter.stopWriting();
+        sites.applyRpo(Duration.ofSeconds(5));
+        sites.runFor(200);
+
+        if (losesStandbyPrimary) {
+            pair.findPrimary(pair.south).crash();
+        }
+        pair.north.region().listNodes().forEach(SimulatedNode::crash);
+        sites.runFor(40);
+
+        assertThat(sites.getSouthState()).isEqualTo(CustodyState.ACTIVE);
+    }
+
+    @Test
+    void onlyTheSideThatWasTakenOverDependsOnThePeersWitnessTerms() {
+        startSites(PERIOD, OnIsolation.HOLD);
+
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+
+        assertThat(pair.awaitStatus(pair.north, status -> status.protection() == Protection.SPLIT).peer().needsWriteLease()).isTrue();
+        assertThat(pair.south.awaitStatus(GROUP_NAME).peer().needsWriteLease()).isFalse();
+    }
+
+    @Test
     void operatorsTakeoverReleasesHeldWrites() {
         startSites(PERIOD, OnIsolation.HOLD);
         sites.isolateNorth();

@@ -60,7 +60,8 @@ public record MergedGroup(
             long storedBytes,
             boolean deleted,
             @Nullable RecoveryPointStatus recoveryPoints,
-            RequestRates rates) {
+            RequestRates rates,
+            @Nullable Double takeoverLossSeconds) {
         /** Returns the data that this side would have yet to send if it survived. */
         public long countUnsentBytes() {
             return peerBranch == null ? divergedDataBytes : peerBranch.remainingBytes();
@@ -205,6 +206,7 @@ public record MergedGroup(
                 status.storedBytes(),
                 Boolean.TRUE.equals(status.deleted()),
                 status.recoveryPoints(),
-                Objects.requireNonNullElse(status.rates(), RequestRates.NONE));
+                Objects.requireNonNullElse(status.rates(), RequestRates.NONE),
+ status.peer() == null ? null : status.peer().takeoverLossSeconds());
     }
 }

@@ -33,6 +33,7 @@ final class StatusCommand extends ClusterCommand {
             List<String> pacedGroups,
             List<String> isolatedGroups,
             Map<String, List<String>> suspendedGroups,
+            Map<String, Double> takeoverLossSeconds,
             List<String> groupsWithStaleClients,
             Map<String, List<String>> groupsLackingPoints,
             List<SplitSummary> splitSides,
@@ -63,6 +64,7 @@ final class StatusCommand extends ClusterCommand {
                         WriteRestrictionReport.listNames(groups, WriteRestriction.PACED),
                         WriteRestrictionReport.listNames(groups, WriteRestriction.ISOLATED),
                         WriteRestrictionReport.mapSuspendedNames(groups),
+                        TakeoverLossReport.mapLossSeconds(groups),
                         ClientEntryReport.listStaleGroupNames(groups),
                         RecoveryPointReport.mapDegradedNames(groups),
                         splitSides,
@@ -76,6 +78,7 @@ final class StatusCommand extends ClusterCommand {
                                                 .collect(Collectors.joining())
                                         + WriteRestrictionReport.formatSuspensions(groups)
                                         + WriteRestrictionReport.formatLines(groups)
+                                        + TakeoverLossReport.formatLines(groups)
                                         + ClientEntryReport.formatSummary(groups)
                                         + RecoveryPointReport.formatLines(groups)
                                         + ServerProblem.formatProblems(serverProblems),

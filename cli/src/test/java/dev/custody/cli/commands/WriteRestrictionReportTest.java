@@ -1,5 +1,7 @@
 package dev.custody.cli.commands;
 
+import java.util.Map;
+import dev.custody.cli.client.MergedGroup;
 import static dev.custody.cli.ApiSamples.createView;
 import static dev.custody.cli.ApiSamples.replaceStatusField;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,6 +45,16 @@ final class WriteRestrictionReportTest {
             assertThat(cluster.runCommand("group list --json").parseJson().findValuesAsText("rpo_suspension"))
                     .containsExactly("cut");
         }
+    }
+
+    @Test
+    void asksForAnOperatorIfATakeoverMayLoseTooMuch() {
+        var peer = new GroupView.Peer(false, CustodyState.ACTIVE, 1, Protection.UNKNOWN, 96.2);
+        GroupView standby = createView("a", CustodyState.STANDBY, 1, Protection.PEER_UNREACHABLE, null);
+        MergedGroup group = MergedGroup.mergeViews("a", Map.of("south", replaceStatusField(standby, "peer", peer)));
+
+        assertThat(TakeoverLossReport.formatLines(List.of(group)))
+                .contains("up to 97 s of writes, so it needs an operator: a", "custody takeover");
     }
 
     private static GroupView createGroup(String name, String restriction) {

@@ -70,5 +70,10 @@ public record GroupView(
             @Nullable RecoveryPointStatus recoveryPoints,
             @Nullable RequestRates rates) {}
 
-    public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {}
+    /** {@code takeoverLossSeconds} is the span of writes that a takeover may lose, if that alone prevents an automatic one. */
+    public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection, @Nullable Double takeoverLossSeconds) {
+        public Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {
+            this(reachable, state, epoch, protection, null);
+        }
+    }
 }

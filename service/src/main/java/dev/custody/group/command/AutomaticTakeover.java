@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a standby take over after its peer has been silent for the spec's period. It acts only if the peer's last word
  * was that the group is protected, so a flapping link that never lets the mirror catch up causes no takeover. With a
- * witness, it also waits until the peer's leases have ended.
+ * witness, it also waits until the peer's leases have ended, and limits the loss.
  */
 public final class AutomaticTakeover {
     /** Each automatic takeover of either region within this time doubles the period, up to {@link #MAX_DOUBLING_COUNT} times. */
@@ -55,6 +55,7 @@ public final class AutomaticTakeover {
         } else if (shouldBeArmed
                 && hasSilenceLasted(nowMillis, requireNonNull(periodMillis))
                 && !mirror.getLinkHandover().isHandoverExpected()
+                && mirror.getTakeoverLoss().isWithinLimit(nowMillis)
                 && mirror.getStandbyLease().confirmLeasesEnded(nowMillis)) {
             takeOver();
         }

@@ -76,6 +76,11 @@ public final class TransferScheduler {
         return flowScheduler.getLinkStatus();
     }
 
+    /** Asks the coordinator for the status, which a shard without transfers does not get otherwise. */
+    public void refreshLinkStatus() {
+        flowScheduler.handleFlowChange();
+    }
+
     public long getCeilingBytesPerSecond() {
         return flowScheduler.getCeilingBytesPerSecond();
     }

@@ -67,6 +67,7 @@ public final class GroupMirror {
     private final LinkHandover linkHandover;
     private final ForkCheck forkCheck;
     private final StandbyCompleteness completeness;
+    private final TakeoverLoss takeoverLoss;
     private final StandbyLease standbyLease;
     private final WriteLease writeLease;
     private final long startMillis;
@@ -118,6 +119,7 @@ public final class GroupMirror {
         this.linkHandover = new LinkHandover(context, channel, contact, link, paths);
         this.forkCheck = new ForkCheck(context, channel);
         this.completeness = new StandbyCompleteness(context);
+        this.takeoverLoss = new TakeoverLoss(context, channel, completeness);
         this.standbyLease = new StandbyLease(context, channel, link);
         this.writeLease = new WriteLease(context, channel, link);
     }
@@ -151,6 +153,10 @@ public final class GroupMirror {
 
     public StandbyLease getStandbyLease() {
         return standbyLease;
+    }
+
+    public TakeoverLoss getTakeoverLoss() {
+        return takeoverLoss;
     }
 
     WriteLease getWriteLease() {
@@ -251,6 +257,7 @@ public final class GroupMirror {
         linkHandover.advance(nowMillis);
         forkCheck.advance();
         standbyLease.advance();
+        takeoverLoss.advance();
         if (!hasLoggedWriteAges) {
             logWriteAges();
         }
@@ -263,6 +270,7 @@ public final class GroupMirror {
     public boolean isIdle() {
         return isPeerReachable()
                 && !channel.hasPendingQueries()
+                && !takeoverLoss.needsFrequentAdvance()
                 && announcement != null
                 && announcement.hasSpace()
                 && context.getProposed().getBranch().getFork() == null
@@ -458,7 +466,7 @@ public final class GroupMirror {
         };
         Protection protection = peerReport != null && isAnswering ? peerReport.protection() : Protection.UNKNOWN;
         return new GroupReply.PeerStatus(
-                isAnswering, custody.state(), custody.epoch(), custody.takeoverId(), protection, isRecordAwaited);
+                isAnswering, custody.state(), custody.epoch(), custody.takeoverId(), protection, isRecordAwaited, context.getCommitted().needsWriteLease(), takeoverLoss.findExcessiveLossSeconds());
     }
 
     /**

@@ -31,6 +31,7 @@ public final class LagControl {
     private final TransferScheduler transfers;
     private final GroupMirror mirror;
     private final WriteLease lease;
+    private final SuspensionControl suspensionControl;
     private final WriteThrottle throttle;
     private final WaitMeter holdMeter;
     private final Queue<Consumer<@Nullable DiskError>> heldAcknowledgements = new ArrayDeque<>();
@@ -43,6 +44,7 @@ public final class LagControl {
         this.transfers = transfers;
         this.mirror = mirror;
         this.lease = mirror.getWriteLease();
+        this.suspensionControl = new SuspensionControl(context, mirror, transfers);
         this.throttle = new WriteThrottle(context.getLoop().getMonotonicMillis());
         this.holdMeter = context.createWriteMeter();
     }
@@ -57,7 +59,7 @@ public final class LagControl {
         throttle.chargeWrite(byteCount);
     }
 
-    /** Acknowledges a committed write, once doing so keeps the lag within the objective. It fails if the lease is lost. */
+    /** Acknowledges a committed write, once doing so keeps the lag within the objective. It fails if the region loses custody first. */
     public void acknowledgeWrite(Consumer<@Nullable DiskError> acknowledgement) {
         heldAcknowledgements.add(acknowledgement);
         releaseAcknowledgements();
@@ -66,6 +68,10 @@ public final class LagControl {
     /** Call it inside the commit of each entry other than a write. */
     public void handleStateChange() {
         lease.handleStateChange();
+        if (lease.isLost()) {
+            // A takeover may commit before the next advance.
+            releaseAcknowledgements();
+        }
     }
 
     /** A released group takes no writes, although it may still hold earlier ones. */
@@ -86,7 +92,7 @@ public final class LagControl {
                 findEnforcedSpec(context.getProposed()),
                 context.getProposed().holdsObjective());
         if (!mirror.isDrill()) {
-            new SuspensionControl(context, mirror).updateSuspension(throttle.getBacklogMillis());
+            suspensionControl.updateSuspension(throttle.getBacklogMillis());
         }
         releaseAcknowledgements();
     }

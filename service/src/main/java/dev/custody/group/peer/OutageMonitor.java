@@ -1,5 +1,6 @@
 package dev.custody.group.peer;
 
+import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.peer.PathMessage.ConfirmedOutage;
 import dev.custody.group.peer.PathMessage.Observation;
 import dev.custody.group.peer.PathMessage.OutageAnswer;
@@ -75,17 +76,19 @@ public final class OutageMonitor {
     private final Network regionNetwork;
     private final Network link;
     private final PrimaryTicker ticker;
+    private final TransferScheduler transfers;
     private final Predicate<UUID> leadsGroup;
     private final Map<UUID, Outage> outages = new LinkedHashMap<>();
     private final Map<UUID, OutagePoll> polls = new LinkedHashMap<>();
     private boolean isRoundScheduled;
 
     /** {@code leadsGroup} tells whether this node is a group's primary and holds its lease. */
-    public OutageMonitor(ShardContext shard, PrimaryTicker ticker, Predicate<UUID> leadsGroup) {
+    public OutageMonitor(ShardContext shard, PrimaryTicker ticker, TransferScheduler transfers, Predicate<UUID> leadsGroup) {
         this.loop = shard.loop();
         this.regionNetwork = shard.regionNetwork();
         this.link = shard.linkNetwork();
         this.ticker = ticker;
+        this.transfers = transfers;
         this.leadsGroup = leadsGroup;
     }
 
@@ -174,6 +177,9 @@ public final class OutageMonitor {
         long nowMillis = loop.getMonotonicMillis();
         outages.values().removeIf(outage -> outage.isExpired(nowMillis));
         queryReplicas(nowMillis);
+        if (!polls.isEmpty()) {
+            transfers.refreshLinkStatus();
+        }
         if (!outages.isEmpty()) {
             var probe = new PrimaryProbe(List.copyOf(outages.keySet()));
             link.listNodes().stream().filter(link::isReachable).forEach(peerNode -> link.send(peerNode, probe));

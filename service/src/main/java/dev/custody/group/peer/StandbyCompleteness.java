@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the last time at which a standby was known to hold every write of its peer. An idle group takes no snapshots,
- * so its routine custody exchanges are the evidence. The time is logged only when contact is lost, so they cost no entry.
+ * so its routine custody exchanges are the evidence. The time is logged when contact is lost, and for a {@link TakeoverLoss}.
  */
 final class StandbyCompleteness {
     private final PrimaryContext context;
@@ -19,7 +19,9 @@ final class StandbyCompleteness {
     /** A monotonic time. */
     private @Nullable Long confirmedMillis;
 
-    private boolean isLogged = true;
+    private long answerMillis;
+    /** The {@link #confirmedMillis} that this primary logged last. */
+    private @Nullable Long loggedMillis;
 
     StandbyCompleteness(PrimaryContext context) {
         this.context = context;
@@ -69,15 +71,38 @@ final class StandbyCompleteness {
                         .contains(state.getChain().getNewest().snapshot().id());
         if (isFollowing && answer.ageMillis() != PeerReport.UNKNOWN_AGE_MILLIS) {
             confirmedMillis = context.getLoop().getMonotonicMillis() - queryAgeMillis - answer.ageMillis();
-            isLogged = false;
+            answerMillis = context.getLoop().getMonotonicMillis();
         }
     }
 
     void advance(boolean hasContact) {
         if (!context.getProposed().getCustody().current().isStandby()) {
             confirmedMillis = null;
-        } else if (!hasContact && confirmedMillis != null && !isLogged) {
-            isLogged = true;
+            loggedMillis = null;
+        } else if (!hasContact) {
+            logIfAdvancedBy(1);
+        }
+    }
+
+    boolean hasAnswerWithin(long maxAgeMillis) {
+        return confirmedMillis != null && measureAgeMillis(answerMillis) < maxAgeMillis;
+    }
+
+    /** Like {@link #findSnapshotAgeMillis}, but uses the peer's clock only if this region has logged no time. */
+    long measureConfirmedAgeMillis() {
+        if (confirmedMillis != null) {
+            return measureAgeMillis(confirmedMillis);
+        }
+        GroupState state = context.getProposed();
+        long timeMillis = state.getCompleteUntilMillis() > 0
+                ? state.getCompleteUntilMillis()
+                : state.getChain().getNewest().snapshot().timeMillis();
+        return context.getLoop().getWallClockMillis() - timeMillis;
+    }
+
+    void logIfAdvancedBy(long minAdvanceMillis) {
+        if (confirmedMillis != null && (loggedMillis == null || confirmedMillis - loggedMillis >= minAdvanceMillis)) {
+            loggedMillis = confirmedMillis;
             context.propose(new GroupCommand.RecordCompleteness(
                     context.getLoop().getWallClockMillis() - measureAgeMillis(confirmedMillis)));
         }

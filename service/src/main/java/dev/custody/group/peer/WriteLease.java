@@ -45,9 +45,9 @@ final class WriteLease {
         isRequired = context.getCommitted().needsWriteLease();
     }
 
-    /** Returns whether the region has stood down, so that no lease will come for the writes that wait. */
+    /** Returns whether the region has lost custody. Its layouts are then the peer's, and say nothing about the writes that wait. */
     boolean isLost() {
-        return isRequired && context.getCommitted().getCustody().current().isStandby();
+        return context.getCommitted().getCustody().current().isStandby();
     }
 
     /** Returns whether a write may be acknowledged now, and renews a lease that is about to end. */

@@ -119,6 +119,8 @@ public sealed interface GroupReply {
      *
      * @param protection the peer's own last report, which tells a standby when a resync has finished
      * @param isRecordAwaited whether the link is up, and the peer's current record has yet to arrive or to commit
+     * @param needsWriteLease whether this region acknowledges writes only under the witness terms that the peer has logged
+     * @param takeoverLossSeconds the span of writes that a takeover may lose, if that alone prevents an automatic one
      */
     record PeerStatus(
             @Wire(1) boolean reachable,
@@ -126,7 +128,13 @@ public sealed interface GroupReply {
             @Wire(3) long epoch,
             @Wire(4) UUID takeoverId,
             @Wire(5) Protection protection,
-            @Wire(6) boolean isRecordAwaited) {}
+            @Wire(6) boolean isRecordAwaited,
+            @Wire(70) boolean needsWriteLease,
+            @Wire(71) @Nullable Double takeoverLossSeconds) {
+        public PeerStatus(boolean reachable, CustodyState state, long epoch, UUID takeoverId, Protection protection, boolean isRecordAwaited) {
+            this(reachable, state, epoch, takeoverId, protection, isRecordAwaited, false, null);
+        }
+    }
 
     /** An apply that changed the spec. {@code detail} has each changed key, with its old and new values. */
     record SpecChange(

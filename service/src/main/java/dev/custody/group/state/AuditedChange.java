@@ -113,7 +113,7 @@ public record AuditedChange(
                     GroupCommand.RemoveInstances _,
                     GroupCommand.UnguardedWriterCommand _,
                     GroupCommand.SetEnforcement _,
-                    GroupCommand.SetSuspension _,
+                    GroupCommand.SetSuspension _, GroupCommand.EndReseedSuspension _,
                     GroupCommand.ArmTakeover _,
                     GroupCommand.SetWitnessTerms _,
                     GroupCommand.SetTakeoverDamping _,

@@ -571,6 +571,10 @@ public sealed interface GroupCommand {
     @Stored("SetSuspension")
     record SetSuspension(@Stored("reason") @Nullable SuspensionReason reason) implements GroupCommand {}
 
+    /** Ends a suspension although the standby still lacks its snapshot, because the full copy is blocked. Feature level 2. */
+    @Stored("EndReseedSuspension")
+    record EndReseedSuspension() implements GroupCommand {}
+
     /** Only releases before 0.4.0 logged it. */
     @Stored("SetEnforcement")
     record SetEnforcement(@Stored("enforcing") boolean enforcing) implements GroupCommand {}

@@ -760,7 +760,7 @@ public final class GroupState {
             case GroupCommand.ArmTakeover(boolean armed) -> takeoverArmed = armed;
             case GroupCommand.SetWitnessTerms(WitnessTerms terms) -> witnessTerms = terms;
             case GroupCommand.SetTakeoverDamping(TakeoverDamping damping) -> takeoverDamping = damping;
-            case GroupCommand.SetEnforcement _, GroupCommand.SetSuspension _ -> {}
+            case GroupCommand.SetEnforcement _, GroupCommand.SetSuspension _, GroupCommand.EndReseedSuspension _ -> {}
             case GroupCommand.TakeSnapshot(UUID snapshotId, long timeMillis) -> {
                 chain.freezeHead(snapshotId, custody.current().epoch(), timeMillis);
                 chain.openHead(index, editor);

@@ -25,6 +25,10 @@ public final class RpoSuspension {
     @Stored("confirmed")
     private boolean isConfirmed;
 
+    /** True from {@link GroupCommand.EndReseedSuspension} until the standby has a snapshot or another suspension begins; otherwise null. */
+    @Stored("reseedBlocked")
+    private @Nullable Boolean isReseedBlocked;
+
     /** Returns the logged reason, even if the group's policy disregards it. */
     public @Nullable SuspensionReason findReason() {
         return reason;
@@ -64,6 +68,10 @@ public final class RpoSuspension {
                 reason = suspension.reason();
                 isConfirmed = true;
             }
+            case GroupCommand.EndReseedSuspension _ -> {
+                reason = null;
+                isReseedBlocked = true;
+            }
             case GroupCommand.TakeOver takeOver -> isStrictPolicySuspended |= !takeOver.keepsStrictPolicy();
             case GroupCommand.SetEnforcement(boolean enforcing) -> convertEnforcement(enforcing, state);
             case GroupCommand.RestoreInPlace restore
@@ -85,6 +93,9 @@ public final class RpoSuspension {
 
     private void recordCause(GroupState state) {
         RegionCustody custody = state.getCustody();
+        if (reason != null || state.isMirrorSuspended() || !state.hasStandbyLostSnapshot()) {
+            isReseedBlocked = null;
+        }
         if (custody.current().isStandby()) {
             reason = null;
             isStrictPolicySuspended = false;
@@ -111,7 +122,7 @@ public final class RpoSuspension {
         if (state.getOrigin() != null) {
             return SuspensionReason.SEEDING;
         }
-        if (peer != null && state.hasStandbyLostSnapshot()) {
+        if (peer != null && state.hasStandbyLostSnapshot() && state.getSuspension().isReseedBlocked == null) {
             return peer.atFork() ? SuspensionReason.RESEED : SuspensionReason.PEER_REPLACED;
         }
         return state.isPaused() ? SuspensionReason.PAUSE : null;

@@ -29,6 +29,7 @@ final class LinkCapacity {
 
     private final RateEstimator windowDeliveries = new RateEstimator(RATE_INTERVAL_MILLIS);
     private final LinkDelay delay = new LinkDelay();
+    private final SlowLinkWindow slowLink = new SlowLinkWindow();
     private final ChunkLatency chunkLatency = new ChunkLatency();
     private final RateEstimator recentDeliveries = new RateEstimator(1000);
     private final RateEstimator windowByteMillis = new RateEstimator(RATE_INTERVAL_MILLIS);
@@ -36,6 +37,7 @@ final class LinkCapacity {
     private long ceilingBytesPerSecond;
     private long minWindowBytes = MIN_WINDOW_BYTES;
     private long updateMillis;
+    private long peakInFlightBytes;
     private double windowBytes = MIN_WINDOW_BYTES;
 
     LinkCapacity(long nowMillis) {
@@ -55,10 +57,19 @@ final class LinkCapacity {
         windowByteMillis.addBytes(nowMillis, byteMillis);
         windowDeliveries.addBytes(nowMillis, byteCount);
         recentDeliveries.addBytes(nowMillis, byteCount);
+        slowLink.recordDelivery(nowMillis, byteCount);
+        if (byteCount > 0) {
+            peakInFlightBytes = 0;
+        }
+    }
+
+    void recordInFlightBytes(long byteCount) {
+        peakInFlightBytes = Math.max(peakInFlightBytes, byteCount);
     }
 
     void recordLatency(long nowMillis, long latencyMillis) {
         delay.recordLatency(nowMillis, latencyMillis);
+        slowLink.updateWindow(nowMillis, delay.getDelayMillis(), minWindowBytes);
     }
 
     void recordChunkLatency(long nowMillis, long latencyMillis) {
@@ -82,7 +93,7 @@ final class LinkCapacity {
 
     /** {@code outstandingBytes} is all the credit that is unspent or in flight. */
     boolean hasRoom(long outstandingBytes) {
-        return bucket.getTokenBytes() > 0 && outstandingBytes < windowBytes;
+        return bucket.getTokenBytes() > 0 && outstandingBytes < Math.min((long) windowBytes, slowLink.getWindowBytes());
     }
 
     /** A chunk occupies the link for at most about 15 ms, so that an urgent one never waits long behind another. */
@@ -102,8 +113,10 @@ final class LinkCapacity {
         boolean hasLongQueue = meanLatencyMillis >= LinkDelay.MAX_WINDOW_MILLIS;
         return new LinkStatus(
                 recentDeliveries.getBytesPerSecond(updateMillis),
-                delay.hasQueue() || (hasRefusedCredit && (isNearCeiling || hasLongQueue)),
+                delay.hasQueue() || (hasRefusedCredit && (isNearCeiling || hasLongQueue || slowLink.isLimiting())),
                 delay.getDelayMillis(),
-                chunkLatency.getMinMillis());
+                // A path that counted as slow because of the link's queue would send outside the window.
+                slowLink.isLimiting() ? Math.max(chunkLatency.getMinMillis(), delay.getDelayMillis()) : chunkLatency.getMinMillis(),
+                peakInFlightBytes);
     }
 }

@@ -9,9 +9,11 @@ import dev.custody.model.Wire;
  * @param saturated whether the link has a queue, or carries the configured rate while more data waits
  * @param delayMillis the lowest recent latency of a receipt, which is the round trip and the queue that all flows share
  * @param chunkLatencyMillis the lowest latency of a large chunk in the last seconds, or {@link Long#MAX_VALUE}
+ * @param peakInFlightBytes the most that the region has had on the link since its last receipt
  */
 public record LinkStatus(
         @Wire(1) long deliveredBytesPerSecond,
         @Wire(2) boolean saturated,
         @Wire(3) long delayMillis,
-        @Wire(4) long chunkLatencyMillis) {}
+        @Wire(4) long chunkLatencyMillis,
+ @Wire(70) long peakInFlightBytes) {}

@@ -40,6 +40,10 @@ final class ShardAccounts {
         return report.loads();
     }
 
+    long getInFlightBytes() {
+        return report.inFlightBytes();
+    }
+
     long getOutstandingBytes() {
         long outstandingBytes = report.inFlightBytes();
         for (CreditAccount account : accounts) {

@@ -1,5 +1,6 @@
 package dev.custody.mirror.link;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -78,6 +79,28 @@ class LinkSchedulingTest {
         }
 
         assertThat(samples.subList(20, samples.size())).containsOnly(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {125_000, 500_000})
+    void keepsTheQueueOfAVerySlowLinkBelowTheHeartbeatTimeout(long slowBytesPerSecond) {
+        var region = new ModelRegion(3, RATE, 4 * MB);
+        ModelFlow flow = region.startFlow(0, ENDLESS_BYTES, RESYNC);
+        region.scheduler.runFor(Duration.ofSeconds(5));
+        region.setLinkRate(slowBytesPerSecond);
+        region.scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(flow.getLinkStatus().peakInFlightBytes()).isGreaterThan(MB);
+        region.scheduler.runFor(Duration.ofSeconds(39));
+
+        for (int sampleIndex = 0; sampleIndex < 300; sampleIndex++) {
+            region.scheduler.runFor(Duration.ofMillis(100));
+            assertThat(region.getQueueSeconds()).isLessThan(1.5);
+        }
+        assertThat(region.measureRates(20, flow).getFirst()).isGreaterThan(slowBytesPerSecond * 8 / 10);
+
+        region.setLinkRate(RATE);
+        region.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(region.measureRates(5, flow).getFirst()).isCloseTo(RATE, withinPercentage(5));
     }
 
     @Test

@@ -119,7 +119,7 @@ final class WitnessServerTest {
                 region.equals("north") ? "south" : "north",
                 RegionWitness.createSettings(settingsVersion, address),
                 true,
-                null);
+                null, null);
         return new WitnessConnection(Runnable::run, tls).sendRequest(address, request);
     }
 }

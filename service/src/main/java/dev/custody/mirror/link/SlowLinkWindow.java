@@ -1,0 +1,50 @@
+package dev.custody.mirror.link;
+
+import dev.custody.runtime.flow.RateEstimator;
+
+/**
+ * Replaces the region's window on a link so slow that the minimum window would queue for seconds. Heartbeats wait in that
+ * queue too, and their timeout would make the link look cut.
+ */
+final class SlowLinkWindow {
+    /** A third of the transport's timeout. */
+    private static final long MAX_QUEUE_MILLIS = 1_000;
+
+    private static final long TARGET_QUEUE_MILLIS = 600;
+    private static final long RATE_INTERVAL_MILLIS = 2_000;
+    private static final long UNLIMITED = Long.MAX_VALUE;
+
+    private final RateEstimator deliveries = new RateEstimator(RATE_INTERVAL_MILLIS);
+    private long roundTripMillis = MAX_QUEUE_MILLIS;
+    private long windowBytes = UNLIMITED;
+
+    void recordDelivery(long nowMillis, long byteCount) {
+        deliveries.addBytes(nowMillis, byteCount);
+    }
+
+    /**
+     * Follows each receipt. The window falls only while {@code delayMillis}, the lowest recent latency, shows a long queue.
+     * It rises with the delivery rate, and so survives idle periods. At {@code regularMinBytes} it no longer applies.
+     */
+    void updateWindow(long nowMillis, long delayMillis, long regularMinBytes) {
+        roundTripMillis = Math.min(roundTripMillis, delayMillis);
+        long targetBytes = Math.max(
+                LinkCapacity.MIN_CHUNK_BYTES,
+                deliveries.getBytesPerSecond(nowMillis) * (roundTripMillis + TARGET_QUEUE_MILLIS) / 1000);
+        windowBytes = delayMillis - roundTripMillis > MAX_QUEUE_MILLIS
+                ? Math.min(windowBytes, targetBytes)
+                : Math.max(windowBytes, targetBytes);
+        if (windowBytes >= regularMinBytes) {
+            windowBytes = UNLIMITED;
+        }
+    }
+
+    boolean isLimiting() {
+        return windowBytes != UNLIMITED;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} unless {@link #isLimiting}. */
+    long getWindowBytes() {
+        return windowBytes;
+    }
+}
