@@ -367,7 +367,7 @@ final class GroupFileApplier {
                 changes.put(name, new GroupChange(name, Change.REFUSED, failure.reason(), failure.message()));
                 return;
             }
-            effects.add(retention.toEffect());
+            effects.add(retention.toEffect(false));
         }
         changes.put(name, new GroupChange(name, Change.CREATED, null, "", List.of(), effects, null));
     }

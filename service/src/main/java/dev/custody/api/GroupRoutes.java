@@ -179,7 +179,12 @@ final class GroupRoutes {
                 status.forkSnapshot(),
                 peer == null
                         ? null
-                        : new GroupView.Peer(peer.reachable(), peer.state(), peer.epoch(), peer.protection(), peer.takeoverLossSeconds()),
+                        : new GroupView.Peer(
+                                peer.reachable(),
+                                peer.state(),
+                                peer.epoch(),
+                                peer.protection(),
+                                peer.takeoverLossSeconds()),
                 status.priority(),
                 status.labels(),
                 status.runningServers(),

@@ -1,6 +1,5 @@
 package dev.custody.api;
 
-import dev.custody.model.WriteRestriction;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.WitnessChange;
 import dev.custody.control.ChangeScope;
@@ -12,6 +11,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.NameLists;
 import dev.custody.model.Placement;
 import dev.custody.model.WitnessStatus;
+import dev.custody.model.WriteRestriction;
 import dev.custody.witness.RegionWitness;
 import java.util.List;
 import java.util.Map;

@@ -22,6 +22,7 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.Protection;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -64,7 +65,7 @@ record GroupDescriber(
                 custody.current().state(),
                 custody.current().epoch(),
                 custody.splitBrainRisk(),
-                mirror.computeProtection(),
+                describeProtection(),
                 stallDetector.findStall(),
                 mirror.computeLagSeconds(),
                 mirror.computeAgeSeconds(),
@@ -129,6 +130,14 @@ record GroupDescriber(
                 context.getCommitted().getLogIndex(),
                 context.getLog().listRepairs(),
                 deletedPointIds);
+    }
+
+    /** The RPO is held while a disk is copied, but a takeover would lack that disk until its completion is mirrored. */
+    private Protection describeProtection() {
+        Protection protection = mirror.computeProtection();
+        boolean hasIncompleteDisk = context.getCommitted().getChain().listLayouts().stream()
+                .anyMatch(layout -> layout.incompleteDisks() != null);
+        return protection == Protection.PROTECTED && hasIncompleteDisk ? Protection.SEEDING : protection;
     }
 
     private ChangeSize addUncopiedData(ChangeSize size) {

@@ -13,6 +13,7 @@ import dev.custody.group.command.AuditExport;
 import dev.custody.group.command.AutomaticTakeover;
 import dev.custody.group.command.DiskRemoval;
 import dev.custody.group.command.GroupActions;
+import dev.custody.group.command.IncompleteDisks;
 import dev.custody.group.command.PeerSteps;
 import dev.custody.group.command.ReplicaRebuild;
 import dev.custody.group.command.ResyncRequests;
@@ -96,6 +97,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final RetainedDisks retainedDisks;
     private final CloneRequests cloneRequests;
     private final CloneCompletion cloneCompletion;
+    private final IncompleteDisks incompleteDisks;
     private final GroupBackups backups;
     private final GroupActions actions;
     private final PeerSteps peerSteps;
@@ -156,16 +158,17 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 rateLimiter);
         this.diskOrigins = new DiskOrigins(context, shard.context().catalog(), crossGroupClient);
         this.retainedDisks = new RetainedDisks(context, backups.getDeletions(), crossGroupClient);
-        this.specs = new SpecChanges(
-                context, mirror, new DiskRemoval(context, servers, backups.getCreation()), diskOrigins, servers);
+        var diskRemoval = new DiskRemoval(context, servers, backups.getCreation());
+        this.specs = new SpecChanges(context, mirror, diskRemoval, diskOrigins, servers);
         CloneBlocks cloneBlocks = new CloneBlocks(context, crossGroupClient);
+        this.incompleteDisks = new IncompleteDisks(context, diskRemoval, cloneBlocks);
         this.cloneSource = new CloneSource(context, shard.context().catalog(), crossGroupClient);
         this.cloneRequests = new CloneRequests(context, cloneBlocks, this::routeRequest, crossGroupClient);
 
         this.writeCredits =
                 new WriteCredits(context, lag, rateLimiter, shard.context().regionNetwork(), shard.writeMemory());
         this.writer = new DiskWriter(context, lag, cloneRequests, rateLimiter, writeCredits, uncommittedWrites);
-        this.cloneCompletion = new CloneCompletion(context, cloneBlocks, crossGroupClient);
+        this.cloneCompletion = new CloneCompletion(context, cloneBlocks, mirror, crossGroupClient);
         this.clientCheck = new UnmanagedClientCheck(context, shard.attachments());
         this.actions = new GroupActions(
                 context, mirror, servers, startup, cloneSource, backups, clientCheck, shard.branchBudget());
@@ -224,6 +227,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         };
         Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(header.groupId(), header.callId()));
         if (runningCalls.exceedsLimit(call.request())
+                || incompleteDisks.defersRequest(call.request())
                 || (isWriterRequest(call.request()) && mirror.awaitsRollbackCheck())) {
             retryLater.run();
             return;
@@ -443,6 +447,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     /** Does whatever the committed state and the time call for. A new primary resumes unfinished work through it. */
     @Override
     public void advance(long nowMillis) {
+        incompleteDisks.removeAbandonedDisks();
         // A drill exists in one region only.
         if (!Names.isDrillName(context.getGroupName())) {
             mirror.advance(nowMillis);

@@ -78,7 +78,7 @@ public final class Shard {
                 new ShardSpace(context, store),
                 new BranchBudget(context.loop(), branchLoad),
                 ticker,
-                new PathMonitor(context, ticker, deferredTasks),
+                new PathMonitor(context, ticker, deferredTasks, transfers),
                 new OutageMonitor(context, ticker, transfers, this::leadsGroup),
                 primaries);
 

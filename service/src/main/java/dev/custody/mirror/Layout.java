@@ -22,12 +22,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastDeletion the latest deletion of a group of this name. A standby can skip that deletion's own snapshot
  * @param removedSchedules the last recovery point schedules, if {@code spec} no longer has any
+ * @param incompleteDisks null unless a disk holds only a part of the backup that it is created from; feature level 2
  */
 public record Layout(
         @Wire(1) @Stored("spec") GroupSpec spec,
         @Wire(2) @Stored("diskNames") List<String> diskNames,
         @Wire(3) @Stored("lastDeletion") @Nullable Deletion lastDeletion,
-        @Wire(8) @Stored("removedSchedules") List<PointSchedule> removedSchedules) {
+        @Wire(8) @Stored("removedSchedules") List<PointSchedule> removedSchedules,
+        @Wire(70) @Stored("incompleteDisks") @Nullable DiskNumbers incompleteDisks) {
+    /** A nullable list has no wire encoding. */
+    public record DiskNumbers(@Wire(1) @Stored("numbers") List<Integer> numbers) {}
+
     /** {@code epoch} is the highest that the deleting region knew, and {@code previousEpoch} that of the deletion before, or 0. With {@code purgesPoints}, it also deletes the group's scheduled points. {@code schedules} are the group's last ones, and can be null without any. They are null below feature level 2. */
     public record Deletion(
             @Wire(1) @Stored("previousEpoch") long previousEpoch,
@@ -43,7 +48,7 @@ public record Layout(
     }
 
     public Layout(GroupSpec spec, List<String> diskNames) {
-        this(spec, diskNames, null, List.of());
+        this(spec, diskNames, null, List.of(), null);
     }
 
     public static Layout create(GroupSpec spec) {
@@ -53,25 +58,47 @@ public record Layout(
     public Layout withSpec(GroupSpec newSpec) {
         Stream<String> newNames = newSpec.listDisks().stream().map(DiskSpec::name);
         return new Layout(
-                newSpec,
-                Stream.concat(diskNames.stream(), newNames).distinct().toList(),
+                        newSpec,
+                        Stream.concat(diskNames.stream(), newNames).distinct().toList(),
+                        lastDeletion,
+                        newSpec.recoveryPoints().isEmpty() ? listLatestSchedules() : List.of(),
+                        null)
+                .withIncompleteDisks(listIncompleteDisks().stream()
+                        .filter(number -> !listDiskNumbersMissingIn(newSpec).contains(number))
+                        .toList());
+    }
+
+    public Layout withIncompleteDisks(List<Integer> diskNumbers) {
+        return new Layout(
+                spec,
+                diskNames,
                 lastDeletion,
-                newSpec.recoveryPoints().isEmpty() ? listLatestSchedules() : List.of());
+                removedSchedules,
+                diskNumbers.isEmpty() ? null : new DiskNumbers(diskNumbers));
+    }
+
+    /** Lists the disks that accept no write, because their copy from a backup has not ended. */
+    public List<Integer> listIncompleteDisks() {
+        return incompleteDisks == null ? List.of() : incompleteDisks.numbers();
     }
 
     /** Returns this layout's policy with the servers and the disks of {@code restored}. */
     public Layout withServersOf(Layout restored) {
         return new Layout(
-                spec.withRestoredServers(restored.spec.servers()), restored.diskNames, lastDeletion, removedSchedules);
+                spec.withRestoredServers(restored.spec.servers()),
+                restored.diskNames,
+                lastDeletion,
+                removedSchedules,
+                restored.incompleteDisks);
     }
 
     public Layout withLastDeletion(@Nullable Deletion deletion) {
-        return new Layout(spec, diskNames, deletion, removedSchedules);
+        return new Layout(spec, diskNames, deletion, removedSchedules, incompleteDisks);
     }
 
     /** Returns the layout that the group's deletion leaves. */
     public Layout withoutDisks(Deletion deletion) {
-        return new Layout(spec.withServers(spec.name(), List.of()), List.of(), deletion, removedSchedules);
+        return new Layout(spec.withServers(spec.name(), List.of()), List.of(), deletion, removedSchedules, null);
     }
 
     public List<PointSchedule> listLatestSchedules() {

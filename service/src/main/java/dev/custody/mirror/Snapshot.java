@@ -46,7 +46,7 @@ public record Snapshot(
 
     /** Returns null if the snapshot has no disks. */
     public Backup.@Nullable Fork describeAsFork() {
-        return layout == null || layout.spec().describesDeletedGroup()
+        return layout == null || layout.spec().describesDeletedGroup() || layout.incompleteDisks() != null
                 ? null
                 : new Backup.Fork(layout.spec(), layout.diskNames(), lineage);
     }

@@ -187,8 +187,14 @@ public final class SnapshotChain {
 
     /** Changes the spec, which is mirrored like a write. */
     public void changeSpec(GroupSpec spec, long timeMillis) {
-        Layout changed = requireNonNull(layout, "a group is created before its spec changes")
-                .withSpec(spec);
+        changeLayout(
+                requireNonNull(layout, "a group is created before its spec changes")
+                        .withSpec(spec),
+                timeMillis);
+    }
+
+    /** Like {@link #changeSpec}. */
+    public void changeLayout(Layout changed, long timeMillis) {
         layout = listLayouts().stream().filter(changed::equals).findFirst().orElse(changed);
         oldestHeadWriteMillis = Math.min(oldestHeadWriteMillis, timeMillis);
     }

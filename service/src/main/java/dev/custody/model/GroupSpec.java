@@ -118,6 +118,23 @@ public record GroupSpec(
                 OnIsolation.CONTINUE);
     }
 
+    /** Also drops each server that had only those disks. */
+    public GroupSpec withoutDisks(List<String> diskNames) {
+        List<ServerSpec> keptServers = servers.stream()
+                .filter(server -> server.disks().isEmpty() || !diskNames.containsAll(server.listDiskNames()))
+                .map(server -> new ServerSpec(
+                        server.name(),
+                        server.bootOrder(),
+                        server.driver(),
+                        server.parameters(),
+                        server.hosts(),
+                        server.disks().stream()
+                                .filter(disk -> !diskNames.contains(disk.name()))
+                                .toList()))
+                .toList();
+        return withRestoredServers(keptServers);
+    }
+
     /** Keeps every other field. */
     public GroupSpec withRestoredServers(List<ServerSpec> restoredServers) {
         return new GroupSpec(

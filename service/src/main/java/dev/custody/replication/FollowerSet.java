@@ -385,7 +385,8 @@ final class FollowerSet {
     private void delegateHandover(Placement placement) {
         NodeId successor = chooseSuccessor(placement);
         if (successor != null && context.detector().acceptsHandoverRequest(successor)) {
-            context.outbox().send(successor, new ReplicationMessage.HandoverRequest(primary.getGroupId(), primary.getTerm()));
+            context.outbox()
+                    .send(successor, new ReplicationMessage.HandoverRequest(primary.getGroupId(), primary.getTerm()));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.custody.replication;
 
-import dev.custody.replication.ReplicationMessage.HandoverRequest;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
@@ -11,6 +10,7 @@ import dev.custody.replication.ReplicationMessage.EncodedPayload;
 import dev.custody.replication.ReplicationMessage.ExtentReply;
 import dev.custody.replication.ReplicationMessage.ExtentRequest;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
+import dev.custody.replication.ReplicationMessage.HandoverRequest;
 import dev.custody.replication.ReplicationMessage.LeaseReply;
 import dev.custody.replication.ReplicationMessage.LeaseRequest;
 import dev.custody.replication.ReplicationMessage.LeaseRevoked;
@@ -264,7 +264,9 @@ public final class ReplicaManager {
         long bootId = context.localNode().bootId();
         if (message instanceof LeaseRequest request) {
             context.detector().recordRequest(sender);
-            LeaseReply reply = context.leases().answerRequest(sender, request, context.store(), context.catalog().isConnected());
+            LeaseReply reply = context.leases()
+                    .answerRequest(
+                            sender, request, context.store(), context.catalog().isConnected());
             boolean isUrgent = context.outbox().recordReportedSpace(sender, reply.availableBytes());
             context.detector().sendMessage(sender.name(), reply, request.batched() && !isUrgent);
         } else if (message instanceof LeaseReply reply && reply.requesterBootId() == bootId) {

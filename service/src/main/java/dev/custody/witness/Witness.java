@@ -90,7 +90,8 @@ public final class Witness {
         }
         boolean isRevocationStored =
                 stored.record().getRevocation(request.peerRegion()) == record.getRevocation(request.peerRegion());
-        Long peerSilenceMillis = request.asksPeerSilence() == null ? null : nowMillis - peer.getLatestPossibleRequestMillis();
+        Long peerSilenceMillis =
+                request.asksPeerSilence() == null ? null : nowMillis - peer.getLatestPossibleRequestMillis();
         return new WitnessReply(bootId, record, true, peer.isRevoked && isRevocationStored, null, peerSilenceMillis);
     }
 

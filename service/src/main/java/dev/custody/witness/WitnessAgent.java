@@ -27,7 +27,12 @@ public final class WitnessAgent {
      * @param peerRevocation 0 unless the reply allows a takeover
      * @param peerContactMillis the witness has not heard the peer after this time; null if it did not say
      */
-    private record Lease(long settingsVersion, long revocation, long peerRevocation, long endMillis, @Nullable Long peerContactMillis) {}
+    private record Lease(
+            long settingsVersion,
+            long revocation,
+            long peerRevocation,
+            long endMillis,
+            @Nullable Long peerContactMillis) {}
 
     private final EventLoop loop;
     private final WitnessStore store;
@@ -152,7 +157,7 @@ public final class WitnessAgent {
                     record.getRevocation(request.region()),
                     reply.isPeerRevoked() ? record.getRevocation(request.peerRegion()) : 0,
                     requestMillis + Leases.HOLDER_MILLIS,
- silenceMillis == null ? null : loop.getMonotonicMillis() - silenceMillis);
+                    silenceMillis == null ? null : loop.getMonotonicMillis() - silenceMillis);
         }
         RegionWitness merged = entry.mergeReply(reply);
         status = describeContact(merged, reply.grantsLease() ? State.LEASED : State.AWAITING_PEER, null);

@@ -25,9 +25,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -53,6 +56,9 @@ final class DiskLifecycleSimulation implements SeededRun {
 
     /** The states that the mirror may have brought to the standby. */
     private final List<Map<String, ByteBuffer>> history = new ArrayList<>();
+
+    /** The contents of disks that were created from a backup and not written since, whose copy may be incomplete. */
+    private final Set<ByteBuffer> unwrittenCopies = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final Map<String, Map<String, ByteBuffer>> disksByBackupId = new TreeMap<>();
     private Site active;
@@ -152,8 +158,11 @@ final class DiskLifecycleSimulation implements SeededRun {
         backups.forEach(backup -> disksByBackupId.put(backup.id(), before));
         if (isRemoved) {
             removalCount++;
-            assertThat(isSplit).as("a removal during a split").isFalse();
-            assertThat(backups).isNotEmpty();
+            boolean isCancelledCopy = backups.isEmpty() && unwrittenCopies.contains(before.get(diskName));
+            if (!isCancelledCopy) {
+                assertThat(isSplit).as("a removal during a split").isFalse();
+                assertThat(backups).isNotEmpty();
+            }
             assertThat(site.awaitReply(GROUP_NAME, new GroupRequest.Read(attachment, 0, 1))
                             .error())
                     .isEqualTo(DiskError.NOT_ACTIVE);
@@ -177,6 +186,9 @@ final class DiskLifecycleSimulation implements SeededRun {
                 content = disksByBackupId.get(backupId).get(sourceName).array();
             }
             disks.put(diskName, allocateDisk(content.length).put(0, content));
+            if (sources.containsKey(diskName)) {
+                unwrittenCopies.add(disks.get(diskName));
+            }
         }
         if (tryApply(site, disks, sources, "add")) {
             copyCount += sources.size();
@@ -260,6 +272,7 @@ final class DiskLifecycleSimulation implements SeededRun {
                                 ? status
                                 : null));
         history.clear();
+        unwrittenCopies.clear();
         history.add(disksBySite.get(active));
     }
 
@@ -356,7 +369,19 @@ final class DiskLifecycleSimulation implements SeededRun {
     private void recordState(Site site, Map<String, ByteBuffer> disks) {
         Map<String, ByteBuffer> state = new TreeMap<>(disks);
         disksBySite.put(site, state);
+        recordRecoverableStates(state);
+    }
+
+    /** A takeover removes a disk whose copy is incomplete. */
+    private void recordRecoverableStates(Map<String, ByteBuffer> state) {
         history.add(state);
+        state.forEach((diskName, content) -> {
+            if (unwrittenCopies.contains(content)) {
+                Map<String, ByteBuffer> remaining = new TreeMap<>(state);
+                remaining.remove(diskName);
+                recordRecoverableStates(remaining);
+            }
+        });
     }
 
     private ByteBuffer allocateDisk(int minSizeBytes) {

@@ -2,11 +2,13 @@ package dev.custody.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
@@ -24,6 +26,7 @@ import dev.custody.model.ServerStopText;
 import dev.custody.model.SpecEffect;
 import dev.custody.servers.ServerInstance;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -132,13 +135,127 @@ final class DiskLifecycleTest {
         pair.awaitMirrored(north, "clone");
     }
 
+    @Test
+    void mirrorsTheOtherDisksAndDefersTheWritesOfADiskThatIsBeingCopied() {
+        DiskSource source = startBlockedCopy();
+        var copy = new ModelDisk(north, new ExportName(GROUP_NAME, "x", null, null), disk.copyContent());
+        copy.checkAll();
+        CompletableFuture<Void> write = startWrite("x");
+        ModelDisk kept = openKeptDisk(north, new byte[DISK_BYTES]);
+        kept.writeRandomRanges(5);
+        pair.scheduler.runFor(Duration.ofSeconds(70));
+
+        GroupReply.Status status = north.awaitStatus(GROUP_NAME);
+        assertThat(status.protection()).isEqualTo(Protection.SEEDING);
+        assertThat(status.rpoSuspension()).isNull();
+        assertThat(status.ageSeconds()).isZero();
+        assertThat(write).isNotDone();
+        assertThat(deleteBackup(source).reason()).isEqualTo(RefusalReason.BACKUP_IN_USE);
+
+        blockCopies(false);
+        pair.awaitWrite(write);
+        pair.awaitMirrored();
+        assertThat(deleteBackup(source).outcome()).isEqualTo(Outcome.DONE);
+        south.forceTakeover(GROUP_NAME);
+        byte[] expected = disk.copyContent();
+        Arrays.fill(expected, 0, Blocks.BLOCK_BYTES, (byte) 0);
+        new ModelDisk(south, new ExportName(GROUP_NAME, "x", null, null), expected).checkAll();
+        openKeptDisk(south, kept.copyContent()).checkAll();
+    }
+
+    @Test
+    void takeoverRemovesADiskThatWasBeingCopied() {
+        startBlockedCopy();
+        ModelDisk kept = openKeptDisk(north, new byte[DISK_BYTES]);
+        kept.writeRandomRanges(5);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        south.forceTakeover(GROUP_NAME);
+
+        openKeptDisk(south, kept.copyContent()).checkAll();
+        assertThat(south.awaitDetail(GROUP_NAME).spec()).isEqualTo(createSpec(GROUP_NAME, KEPT_NAME));
+        BackupFixture.applySpec(south, createSpec(GROUP_NAME, KEPT_NAME, "x"));
+        new ModelDisk(south, new ExportName(GROUP_NAME, "x", null, null), new byte[DISK_BYTES]).checkAll();
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {GROUP_NAME, "other"})
-    void createsWritableDisksFromBackup(String groupName) {
-        var source = new DiskSource(removeDisk(), REMOVED_NAME);
-        if (!groupName.equals(GROUP_NAME)) {
-            north.region().placeGroup(groupName);
+    @ValueSource(booleans = {false, true})
+    void removalCancelsACopy(boolean isCut) {
+        DiskSource source = startBlockedCopy();
+        if (isCut) {
+            pair.cutLink();
         }
+
+        assertThat(removeDisk()).isNull();
+
+        blockCopies(false);
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+        assertThat(deleteBackup(source).outcome()).isEqualTo(Outcome.DONE);
+        BackupFixture.applySpec(north, createSpec(GROUP_NAME, KEPT_NAME, "x"));
+        new ModelDisk(north, new ExportName(GROUP_NAME, "x", null, null), new byte[DISK_BYTES]).checkAll();
+    }
+
+    @Test
+    void copyWaitsForTheMirrorUnlessTheStandbyIsLost() {
+        disk.writeDenseRange(0, DISK_BYTES);
+        var source = new DiskSource(removeDisk(), REMOVED_NAME);
+        pair.awaitMirrored();
+        pair.link.setDropFilter(MirrorMessage.DeltaChunk.class::isInstance);
+        applySpec(north, createSpec(GROUP_NAME, KEPT_NAME, "x", "y"), Map.of("x", source, "y", source));
+        CompletableFuture<Void> write = startWrite("y");
+
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        assertThat(write).isNotDone();
+
+        pair.cutLink();
+        pair.awaitWrite(write);
+    }
+
+    /** Adds the disk x to the group, and lets only the first read of its copy pass. */
+    private DiskSource startBlockedCopy() {
+        disk.writeDenseRange(0, DISK_BYTES / 2);
+        var source = new DiskSource(removeDisk(), REMOVED_NAME);
+        north.region()
+                .getNetwork()
+                .setDropFilter(message -> message instanceof GroupMessage.Call call
+                        && call.request() instanceof GroupRequest.ReadAllocated read
+                        && read.offset() > 0);
+        assertThat(applySpec(north, createSpec(GROUP_NAME, KEPT_NAME, "x"), Map.of("x", source))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        return source;
+    }
+
+    private static ModelDisk openKeptDisk(Site site, byte[] content) {
+        return new ModelDisk(site, new ExportName(GROUP_NAME, KEPT_NAME, null, null), content);
+    }
+
+    /** Zeroes the disk's first block. */
+    private CompletableFuture<Void> startWrite(String diskName) {
+        CompletableFuture<Void> written = new CompletableFuture<>();
+        SimulatedNode.NodeProcess process = pair.findPrimary(north).getProcess();
+        process.loop()
+                .execute(() -> process.gateway()
+                        .attachDisk(
+                                new ExportName(GROUP_NAME, diskName, 1L, null),
+                                "local",
+                                attached -> ((AttachResult.Attached) attached)
+                                        .handle()
+                                        .writeZeroes(0, Blocks.BLOCK_BYTES, error -> {
+                                            assertThat(error).isNull();
+                                            written.complete(null);
+                                        })));
+        return written;
+    }
+
+    @Test
+    void createsANewGroupWithWritableDisksFromBackup() {
+        var source = new DiskSource(removeDisk(), REMOVED_NAME);
+        String groupName = "other";
+        north.region().placeGroup(groupName);
         blockCopies(true);
 
         GroupReply.Command reply =
@@ -174,7 +291,10 @@ final class DiskLifecycleTest {
                             .reason())
                     .isEqualTo(RefusalReason.UNKNOWN_BACKUP);
         }
-        assertThat(applySpec(north, Deployment.replacePolicy(spec, GroupSpec.RpoPolicy.STRICT), Map.of("x", source))
+        assertThat(applySpec(
+                                north,
+                                Deployment.replacePolicy(createSpec(GROUP_NAME, "x"), GroupSpec.RpoPolicy.STRICT),
+                                Map.of("x", source))
                         .result()
                         .reason())
                 .isEqualTo(RefusalReason.INVALID_SPEC_CHANGE);

@@ -1,8 +1,5 @@
 package dev.custody.simulator;
 
-import dev.custody.mirror.link.LinkMessage.CreditGrant;
-import dev.custody.mirror.link.LinkStatus;
-import java.util.stream.Stream;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +9,8 @@ import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.mirror.link.LinkMessage.CreditGrant;
+import dev.custody.mirror.link.LinkStatus;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.GroupSpec.RpoPolicy;
 import dev.custody.model.JobAction;
@@ -24,6 +23,7 @@ import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -60,7 +60,10 @@ final class RpoSuspensionTest {
     void holdsWritesOnceAFullStandbyBlocksTheCatchUp(SuspensionReason reason) {
         startCatchUp(reason);
 
-        pair.south.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
+        pair.south
+                .region()
+                .listNodes()
+                .forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
         pair.scheduler.runFor(Duration.ofSeconds(20));
 
         assertHoldsWritesUntilAPause();
@@ -85,7 +88,10 @@ final class RpoSuspensionTest {
         var writer = new TimedWriter(pair.scheduler, pair.north);
         long startMillis = pair.scheduler.getTimeMillis();
 
-        pair.south.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
+        pair.south
+                .region()
+                .listNodes()
+                .forEach(node -> node.getVolume().setMaxFreeBytes(StorageOptions.SMALL.reservedBytes()));
         pair.awaitStatus(pair.north, status -> status.protection() == Protection.STANDBY_FULL);
         pair.scheduler.runFor(Duration.ofSeconds(3));
         pair.south.region().listNodes().forEach(node -> node.getVolume().setMaxFreeBytes(1L << 30));
@@ -113,7 +119,8 @@ final class RpoSuspensionTest {
 
         assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(SuspensionReason.SPLIT);
         assertThat(writers)
-                .allSatisfy(writer -> assertThat(writer.measureLongestGapMillis(startMillis)).isLessThan(1_000));
+                .allSatisfy(writer ->
+                        assertThat(writer.measureLongestGapMillis(startMillis)).isLessThan(1_000));
     }
 
     @ParameterizedTest
@@ -136,9 +143,17 @@ final class RpoSuspensionTest {
     @ValueSource(ints = {1, 45})
     void defersACutThatItsOwnChunksExplainUnlessThatHoldsWrites(int unmirroredSeconds) {
         pair.link.setDropFilter(DeltaChunk.class::isInstance);
-        pair.north.region().getNetwork().setMessageTransform(message -> message instanceof CreditGrant grant
-                ? new CreditGrant(grant.limitBytes(), grant.chunkBytes(), grant.criticalBytes(), new LinkStatus(0, true, 40, 40, 2 << 20), grant.resources())
-                : message);
+        pair.north
+                .region()
+                .getNetwork()
+                .setMessageTransform(message -> message instanceof CreditGrant grant
+                        ? new CreditGrant(
+                                grant.limitBytes(),
+                                grant.chunkBytes(),
+                                grant.criticalBytes(),
+                                new LinkStatus(0, true, 40, 40, 2 << 20),
+                                grant.resources())
+                        : message);
         var writer = new TimedWriter(pair.scheduler, pair.north);
         pair.scheduler.runFor(Duration.ofSeconds(unmirroredSeconds));
         long startMillis = pair.scheduler.getTimeMillis();
@@ -146,7 +161,8 @@ final class RpoSuspensionTest {
         pair.cutLink();
         pair.scheduler.runFor(Duration.ofSeconds(12));
 
-        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(unmirroredSeconds == 1 ? null : SuspensionReason.CUT);
+        assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension())
+                .isEqualTo(unmirroredSeconds == 1 ? null : SuspensionReason.CUT);
         pair.scheduler.runFor(Duration.ofSeconds(25));
         assertThat(pair.north.awaitStatus(GROUP_NAME).rpoSuspension()).isEqualTo(SuspensionReason.CUT);
         assertThat(writer.measureLongestGapMillis(startMillis)).isLessThan(1_000);

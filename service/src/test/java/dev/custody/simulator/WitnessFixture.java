@@ -53,7 +53,8 @@ final class WitnessFixture {
     }
 
     void applyRpo(Duration rpo) {
-        ObjectNode spec = Json.MAPPER.valueToTree(pair.north.awaitDetail(GROUP_NAME).spec());
+        ObjectNode spec =
+                Json.MAPPER.valueToTree(pair.north.awaitDetail(GROUP_NAME).spec());
         spec.put("rpo_millis", rpo.toMillis());
         pair.north.awaitReply(
                 GROUP_NAME, new GroupRequest.ApplySpec(Json.MAPPER.convertValue(spec, GroupSpec.class), false));

@@ -140,7 +140,8 @@ final class WitnessScenarioTest {
         startSites(PERIOD, OnIsolation.HOLD);
         pair.cutLink();
         sites.runFor(120);
-        assertThat(pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds()).isNull();
+        assertThat(pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds())
+                .isNull();
 
         sites.witness.cutPath("north");
         if (restartsSouth) {
@@ -149,7 +150,8 @@ final class WitnessScenarioTest {
         sites.runFor(90);
 
         assertThat(sites.getSouthState()).isEqualTo(CustodyState.STANDBY);
-        assertThat(pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds()).isBetween(120.0, 145.0);
+        assertThat(pair.south.awaitStatus(GROUP_NAME).peer().takeoverLossSeconds())
+                .isBetween(120.0, 145.0);
         // No revocation holds north's writes once it reaches the witness again.
         sites.witness.healPath("north");
         sites.runFor(5);
@@ -179,7 +181,10 @@ final class WitnessScenarioTest {
 
         pair.runJob(pair.south, JobAction.TAKEOVER);
 
-        assertThat(pair.awaitStatus(pair.north, status -> status.protection() == Protection.SPLIT).peer().needsWriteLease()).isTrue();
+        assertThat(pair.awaitStatus(pair.north, status -> status.protection() == Protection.SPLIT)
+                        .peer()
+                        .needsWriteLease())
+                .isTrue();
         assertThat(pair.south.awaitStatus(GROUP_NAME).peer().needsWriteLease()).isFalse();
     }
 

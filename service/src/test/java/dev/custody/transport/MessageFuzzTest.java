@@ -149,6 +149,7 @@ final class MessageFuzzTest {
                                         2,
                                         List.of(new Extent(1, 2, false)))),
                         new ReplicationMessage.RepairDelay(id, range),
+                        new ReplicationMessage.HandoverRequest(id, 1),
                         new GroupMessage.Call(
                                 id,
                                 1,

@@ -103,7 +103,8 @@ final class WitnessTest {
 
     @Test
     void refusesAnotherPair() {
-        var request = new WitnessRequest("north", "west", RegionWitness.createSettings(9, "witness:1"), false, null, null);
+        var request =
+                new WitnessRequest("north", "west", RegionWitness.createSettings(9, "witness:1"), false, null, null);
 
         assertThat(witness.handleRequest(request, nowMillis).refusal()).contains("not north and west");
         assertThat(savedRecords.getLast().settingsVersion()).isEqualTo(5);
@@ -123,7 +124,8 @@ final class WitnessTest {
     private WitnessReply sendRequest(String region, Long waivedRevocation, boolean reachesPeer) {
         String peerRegion = REGIONS.get(1 - REGIONS.indexOf(region));
         WitnessReply reply = witness.handleRequest(
-                new WitnessRequest(region, peerRegion, entries.get(region), reachesPeer, waivedRevocation, null), nowMillis);
+                new WitnessRequest(region, peerRegion, entries.get(region), reachesPeer, waivedRevocation, null),
+                nowMillis);
         entries.put(region, entries.get(region).mergeReply(reply));
         return reply;
     }

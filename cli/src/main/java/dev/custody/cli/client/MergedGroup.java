@@ -207,6 +207,6 @@ public record MergedGroup(
                 Boolean.TRUE.equals(status.deleted()),
                 status.recoveryPoints(),
                 Objects.requireNonNullElse(status.rates(), RequestRates.NONE),
- status.peer() == null ? null : status.peer().takeoverLossSeconds());
+                status.peer() == null ? null : status.peer().takeoverLossSeconds());
     }
 }

@@ -1,17 +1,17 @@
 package dev.custody.cli.commands;
 
-import java.util.Map;
-import dev.custody.cli.client.MergedGroup;
 import static dev.custody.cli.ApiSamples.createView;
 import static dev.custody.cli.ApiSamples.replaceStatusField;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.GroupView;
+import dev.custody.cli.client.MergedGroup;
 import dev.custody.model.CustodyState;
 import dev.custody.model.Protection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -71,7 +71,12 @@ public record GroupView(
             @Nullable RequestRates rates) {}
 
     /** {@code takeoverLossSeconds} is the span of writes that a takeover may lose, if that alone prevents an automatic one. */
-    public record Peer(boolean reachable, CustodyState state, long epoch, Protection protection, @Nullable Double takeoverLossSeconds) {
+    public record Peer(
+            boolean reachable,
+            CustodyState state,
+            long epoch,
+            Protection protection,
+            @Nullable Double takeoverLossSeconds) {
         public Peer(boolean reachable, CustodyState state, long epoch, Protection protection) {
             this(reachable, state, epoch, protection, null);
         }

@@ -71,6 +71,10 @@ public final class CloneBlocks {
                 Blocks.toEndAddress(diskNumber, origin.attachDisk(diskNumber).sizeBytes()));
         long headLayerId = context.getCommitted().getChain().getHeadLayerId();
         long gapStart = Math.max(startAddress, origin.copiedAddress());
+        if (!origin.acceptsWrites()) {
+            // Only the copy writes this disk, and the mirror does not retain its base layer.
+            return gapStart < limit ? new Extent(gapStart, limit, false) : null;
+        }
         while (gapStart < limit) {
             lastQuery = new Layers.Query(origin.baseLayerId(), headLayerId, gapStart, limit, 0, STEP_EXTENT_COUNT);
             Layers layers = isIndexPrefetched
@@ -97,7 +101,7 @@ public final class CloneBlocks {
     }
 
     /** Claims {@code range} for the client's write that was proposed last. */
-    void claimUntilCommit(Extent range) {
+    public void claimUntilCommit(Extent range) {
         writeClaims.add(range);
         context.getLog().runAfterCommit(() -> releaseClaim(writeClaims, range));
     }

@@ -1,6 +1,7 @@
 package dev.custody.group.backup;
 
 import dev.custody.group.io.DiskReader;
+import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.CrossGroupClient;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupRequest;
@@ -21,14 +22,17 @@ public final class CloneCompletion {
     private final PrimaryContext context;
     private final CrossGroupClient crossGroupClient;
     private final CloneBlocks blocks;
+    private final DiskCopyPacer pacer;
     private boolean isCopying;
     private boolean isReleasing;
     private boolean isDense;
 
-    public CloneCompletion(PrimaryContext context, CloneBlocks blocks, CrossGroupClient crossGroupClient) {
+    public CloneCompletion(
+            PrimaryContext context, CloneBlocks blocks, GroupMirror mirror, CrossGroupClient crossGroupClient) {
         this.context = context;
         this.crossGroupClient = crossGroupClient;
         this.blocks = blocks;
+        this.pacer = new DiskCopyPacer(context, mirror);
     }
 
     public void advance() {
@@ -36,6 +40,8 @@ public final class CloneCompletion {
         if (origin != null && !isCopying && blocks.isCurrent(origin) && !Names.isDrillName(context.getGroupName())) {
             isCopying = true;
             copyNextBlocks(origin);
+        } else if (origin == null) {
+            pacer.resetWindow();
         }
         List<CloneOrigin> formerOrigins = context.getCommitted().listFormerOrigins();
         if (!formerOrigins.isEmpty() && !isReleasing) {
@@ -54,12 +60,24 @@ public final class CloneCompletion {
                 return;
             }
         }
-        finishStep(origin, new GroupCommand.DetachOrigin());
+        finishStep(
+                origin,
+                origin.acceptsWrites()
+                        ? new GroupCommand.DetachOrigin()
+                        : new GroupCommand.CompleteDisk(
+                                origin.listDiskNumbers().getFirst(),
+                                context.getLoop().getWallClockMillis()));
     }
 
     private void copyRanges(CloneOrigin origin, int diskNumber, long startAddress, long diskEndAddress) {
+        long allowedBytes = origin.acceptsWrites() ? Long.MAX_VALUE : pacer.requestBytes();
+        if (allowedBytes == 0) {
+            isCopying = false;
+            return;
+        }
+        long allowedCount = Math.ceilDiv(allowedBytes, (long) DiskReader.EXPORT_BLOCK_COUNT * Blocks.BLOCK_BYTES);
         int copyCount = (int) Math.min(
-                isDense ? DENSE_COPY_COUNT : 1,
+                Math.min(isDense ? DENSE_COPY_COUNT : 1, allowedCount),
                 Math.ceilDiv(diskEndAddress - startAddress, DiskReader.EXPORT_BLOCK_COUNT));
         SortedMap<Long, CloneBlocks.CopiedRange> rangesByStart = new TreeMap<>();
         for (int index = 0; index < copyCount; index++) {
@@ -69,6 +87,7 @@ public final class CloneCompletion {
                 if (rangesByStart.size() == copyCount) {
                     GroupCommand.RecordCopiedAddress progress = joinContiguousRanges(rangesByStart);
                     isDense = progress.address() - startAddress == (long) copyCount * DiskReader.EXPORT_BLOCK_COUNT;
+                    pacer.recordCopy(progress.dataBytes());
                     finishStep(origin, progress);
                 }
             });

@@ -237,8 +237,10 @@ public final class CloneSource {
                 context.getGroupName(),
                 clone.backupId(),
                 new Layout(
-                        source.withServers(clone.groupName(), servers).withStartAfter(listDrillDependencies(clone)),
-                        layout.diskNames()),
+                                source.withServers(clone.groupName(), servers)
+                                        .withStartAfter(listDrillDependencies(clone)),
+                                layout.diskNames())
+                        .withIncompleteDisks(layout.listIncompleteDisks()),
                 dryRun,
                 dryRun
                         ? Integer.MAX_VALUE

@@ -59,17 +59,26 @@ public final class DiskOrigins {
                     : CommandResults.createRefused(new Refusal(RefusalReason.INVALID_SPEC_CHANGE, message), 0, null);
         }
 
-        public SpecEffect toEffect() {
+        public SpecEffect toEffect(boolean isReadOnly) {
+            String consequence = isReadOnly
+                    ? "its writes wait until it is copied"
+                    : "the group is unprotected until the copy has been mirrored";
             return new SpecEffect(
                     SpecEffect.Kind.COPY_DISK,
                     diskName,
-                    "from %s; the group is unprotected until the copy has been mirrored%s"
-                            .formatted(source.formatExportName(), disk.result().message()));
+                    "from %s; %s%s"
+                            .formatted(
+                                    source.formatExportName(),
+                                    consequence,
+                                    disk.result().message()));
         }
 
-        public CloneOrigin toOrigin(Layout layout, long baseLayerId) {
-            var mapping =
-                    new CloneOrigin.Disk(layout.diskNames().indexOf(diskName), disk.diskNumber(), disk.sizeBytes());
+        public CloneOrigin toOrigin(Layout layout, long baseLayerId, boolean isReadOnly) {
+            var mapping = new CloneOrigin.Disk(
+                    layout.diskNames().indexOf(diskName),
+                    disk.diskNumber(),
+                    disk.sizeBytes(),
+                    isReadOnly ? true : null);
             return new CloneOrigin(
                     source.getGroupName(),
                     source.backupId(),

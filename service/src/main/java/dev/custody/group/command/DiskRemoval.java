@@ -35,6 +35,11 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
         return layout == null ? List.of() : layout.listDiskNumbersMissingIn(newSpec);
     }
 
+    /** Returns false if only incomplete disks are removed. Neither region has accepted a write to those. */
+    boolean removesWrittenDisk(GroupSpec newSpec) {
+        return !context.getProposed().listIncompleteDisks().containsAll(listRemovedNumbers(newSpec));
+    }
+
     /** Checks the change of an active group's disks, apart from the peer's answer. */
     @Nullable
     Refusal checkChange(GroupRequest.ApplySpec request) {
@@ -71,7 +76,7 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
                                         .formatted(layout.diskNames().get(diskNumber)));
             }
         }
-        if (listRemovedNumbers(request.spec()).isEmpty()) {
+        if (!removesWrittenDisk(request.spec())) {
             return null;
         }
         var rules = new ChangeRules(context);

@@ -22,6 +22,8 @@ import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.Layout;
 import dev.custody.model.CommandResult;
 import dev.custody.model.DiskSource;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
@@ -147,11 +149,15 @@ public final class SpecChanges {
             return;
         }
         boolean removesDisks = !removal.listRemovedNumbers(request.spec()).isEmpty();
+        boolean needsPeerCheck = removal.removesWrittenDisk(request.spec());
         boolean awaitsStop =
                 removesDisks && !removal.listServersToStop(request.spec()).isEmpty();
         origins.retainSources(listNewSources(request), request.dryRun() || awaitsStop, (retentions, release) -> {
             Consumer<@Nullable Refusal> decide = peerRefusal -> {
-                if (!answerIfRefusedOrUnchanged(request, readLogIndex, respond)) {
+                if (!needsPeerCheck && removal.removesWrittenDisk(request.spec())) {
+                    // A copy has ended during the wait.
+                    prepareSpec(request, respond);
+                } else if (!answerIfRefusedOrUnchanged(request, readLogIndex, respond)) {
                     CommandResult failure = peerRefusal != null
                             ? refuse(peerRefusal)
                             : retentions.stream()
@@ -165,7 +171,7 @@ public final class SpecChanges {
                 }
                 release.run();
             };
-            if (removesDisks) {
+            if (needsPeerCheck) {
                 mirror.awaitFreshReport(
                         null, report -> decide.accept(new ChangeRules(context).checkDeletionAgainstPeer(report)));
             } else {
@@ -211,12 +217,26 @@ public final class SpecChanges {
         if (refusal != null || listNewSources(request).isEmpty()) {
             return refusal;
         }
+        if (keepsMirroring(request)) {
+            return context.getRegions().featureLevel() >= FeatureLevels.SECOND
+                    ? rules.checkOwnership(context.getProposedEpoch())
+                    : context.getRules()
+                            .refuse(
+                                    RefusalReason.INVALID_SPEC_CHANGE,
+                                    "a disk with from needs feature level 2, without which {group} would not be mirrored during the copy. Next: finish the upgrade of both regions, or put the disk into a new group");
+        }
         return request.spec().rpoPolicy() != GroupSpec.RpoPolicy.STRICT
                 ? rules.checkOwnership(context.getProposedEpoch())
                 : context.getRules()
                         .refuse(
                                 RefusalReason.INVALID_SPEC_CHANGE,
-                                "{group} is not mirrored while a disk is copied, so rpo_policy strict would hold its writes. Next: add the disk under rpo_policy enforce");
+                                "{group} is not mirrored while all its disks are copied, so rpo_policy strict would hold its writes. Next: add the disk under rpo_policy enforce");
+    }
+
+    /** Returns whether the change of an existing group leaves a disk whose RPO must be held while the new ones are copied. */
+    private boolean keepsMirroring(GroupRequest.ApplySpec request) {
+        Map<String, DiskSource> sources = listNewSources(request);
+        return !request.spec().listDisks().stream().map(DiskSpec::name).allMatch(sources::containsKey);
     }
 
     /** The API checks the hosts in the spec. A server that has moved keeps its host while those are unchanged. */
@@ -251,7 +271,7 @@ public final class SpecChanges {
         boolean isNew = new ChangeRules(context).checkCreation() == null;
         List<SpecEffect> effects =
                 new ArrayList<>(isNew ? List.of() : new SpecEffects(context, servers).listEffects(request.spec()));
-        retentions.forEach(retention -> effects.add(retention.toEffect()));
+        retentions.forEach(retention -> effects.add(retention.toEffect(!isNew && keepsMirroring(request))));
         CommandResult result;
         if (isNew) {
             result = createGroup(request, retentions);
@@ -280,7 +300,7 @@ public final class SpecChanges {
                     timeMillis,
                     true,
                     AuditedChange.describeApply(request, null, timeMillis, describeSources(retentions)),
-                    createOrigins(Layout.create(request.spec()), retentions)));
+                    createOrigins(Layout.create(request.spec()), retentions, false)));
         }
         return CommandResults.createDone("created", firstEpoch);
     }
@@ -290,8 +310,9 @@ public final class SpecChanges {
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout());
         List<Integer> removedNumbers = removal.listRemovedNumbers(request.spec());
         String kills = CommandResults.describeKilled(removal.listKilledServers(request));
-        String backupId = removedNumbers.isEmpty() ? null : removal.createBackup(request);
-        if (!retentions.isEmpty()) {
+        String backupId = removal.removesWrittenDisk(request.spec()) ? removal.createBackup(request) : null;
+        boolean keepsMirroring = keepsMirroring(request);
+        if (!retentions.isEmpty() && !keepsMirroring) {
             // A gap is a block that is unchanged since the newest snapshot, which must therefore follow any erasure of
             // the disk.
             context.propose(new GroupCommand.TakeSnapshot(context.generateId(), timeMillis));
@@ -303,17 +324,18 @@ public final class SpecChanges {
                         request.spec(),
                         timeMillis,
                         AuditedChange.describeApply(request, layout.spec(), timeMillis, notes),
-                        createOrigins(layout.withSpec(request.spec()), retentions)),
-                backupId == null ? null : removal.createErasure(removedNumbers));
+                        createOrigins(layout.withSpec(request.spec()), retentions, keepsMirroring)),
+                removedNumbers.isEmpty() ? null : removal.createErasure(removedNumbers));
         return new CommandResult(Outcome.DONE, null, "changed" + kills, context.getProposedEpoch(), null, backupId);
     }
 
-    private @Nullable List<CloneOrigin> createOrigins(Layout layout, List<DiskOrigins.Retention> retentions) {
+    private @Nullable List<CloneOrigin> createOrigins(
+            Layout layout, List<DiskOrigins.Retention> retentions, boolean isReadOnly) {
         long baseLayerId = context.getProposed().getChain().getNewest().layerId();
         return retentions.isEmpty()
                 ? null
                 : retentions.stream()
-                        .map(retention -> retention.toOrigin(layout, baseLayerId))
+                        .map(retention -> retention.toOrigin(layout, baseLayerId, isReadOnly))
                         .toList();
     }
 

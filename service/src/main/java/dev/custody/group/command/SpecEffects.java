@@ -31,7 +31,9 @@ record SpecEffects(PrimaryContext context, ServerControl servers) {
             effects.add(new SpecEffect(
                     SpecEffect.Kind.REMOVE_DISK,
                     layout.diskNames().get(diskNumber),
-                    "a backup keeps it for %d hours".formatted(Backup.DELETED_GROUP_RETENTION.toHours())));
+                    layout.listIncompleteDisks().contains(diskNumber)
+                            ? "its copy is cancelled"
+                            : "a backup keeps it for %d hours".formatted(Backup.DELETED_GROUP_RETENTION.toHours())));
         }
         Set<String> runningNames = new HashSet<>();
         state.getOwners().copyInstanceIds().values().forEach(idsByServer -> runningNames.addAll(idsByServer.keySet()));

@@ -76,6 +76,15 @@ public final class TransferScheduler {
         return flowScheduler.getLinkStatus();
     }
 
+    public boolean hasTransfers() {
+        return flowScheduler.hasFlows();
+    }
+
+    /** See {@link FlowScheduler#setControlDelayMillis}. */
+    public void setControlDelayMillis(long delayMillis) {
+        flowScheduler.setControlDelayMillis(delayMillis);
+    }
+
     /** Asks the coordinator for the status, which a shard without transfers does not get otherwise. */
     public void refreshLinkStatus() {
         flowScheduler.handleFlowChange();

@@ -466,7 +466,14 @@ public final class GroupMirror {
         };
         Protection protection = peerReport != null && isAnswering ? peerReport.protection() : Protection.UNKNOWN;
         return new GroupReply.PeerStatus(
-                isAnswering, custody.state(), custody.epoch(), custody.takeoverId(), protection, isRecordAwaited, context.getCommitted().needsWriteLease(), takeoverLoss.findExcessiveLossSeconds());
+                isAnswering,
+                custody.state(),
+                custody.epoch(),
+                custody.takeoverId(),
+                protection,
+                isRecordAwaited,
+                context.getCommitted().needsWriteLease(),
+                takeoverLoss.findExcessiveLossSeconds());
     }
 
     /**

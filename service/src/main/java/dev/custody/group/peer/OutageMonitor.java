@@ -83,7 +83,8 @@ public final class OutageMonitor {
     private boolean isRoundScheduled;
 
     /** {@code leadsGroup} tells whether this node is a group's primary and holds its lease. */
-    public OutageMonitor(ShardContext shard, PrimaryTicker ticker, TransferScheduler transfers, Predicate<UUID> leadsGroup) {
+    public OutageMonitor(
+            ShardContext shard, PrimaryTicker ticker, TransferScheduler transfers, Predicate<UUID> leadsGroup) {
         this.loop = shard.loop();
         this.regionNetwork = shard.regionNetwork();
         this.link = shard.linkNetwork();

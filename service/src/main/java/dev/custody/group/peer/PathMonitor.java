@@ -1,5 +1,6 @@
 package dev.custody.group.peer;
 
+import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.peer.PathMessage.LinkAnswer;
 import dev.custody.group.peer.PathMessage.LinkQuery;
 import dev.custody.group.primary.PrimaryTicker;
@@ -62,15 +63,18 @@ public final class PathMonitor {
     private final Network regionNetwork;
     private final Network link;
     private final PrimaryTicker ticker;
+    private final LinkQueueProbe queueProbe;
     private final Map<String, View> viewsByNode = new HashMap<>();
     private final DeferredTasks deferredTasks;
     private final Map<String, Path> pathsByPeerNode = new HashMap<>();
 
-    public PathMonitor(ShardContext shard, PrimaryTicker ticker, DeferredTasks deferredTasks) {
+    public PathMonitor(
+            ShardContext shard, PrimaryTicker ticker, DeferredTasks deferredTasks, TransferScheduler transfers) {
         this.loop = shard.loop();
         this.regionNetwork = shard.regionNetwork();
         this.link = shard.linkNetwork();
         this.ticker = ticker;
+        this.queueProbe = new LinkQueueProbe(loop, link, transfers);
         this.deferredTasks = deferredTasks;
     }
 
@@ -81,13 +85,16 @@ public final class PathMonitor {
             case PathMessage.Ping(long sentMillis) ->
                 deferredTasks.addTask(
                         Priority.LOW, () -> link.send(sender.name(), new PathMessage.PingReply(sentMillis)));
-            case PathMessage.PingReply(long sentMillis) ->
+            case PathMessage.PingReply(long sentMillis) -> {
+                queueProbe.recordReply(sentMillis);
                 deferredTasks.addTask(Priority.LOW, () -> getPath(sender.name()).confirmedMillis = sentMillis);
+            }
         }
     }
 
     /** Returns whether any node of the peer region has come, gone or reconnected since the last call. */
     public boolean samplePaths() {
+        queueProbe.advance();
         List<String> peerNodes = link.listNodes();
         boolean hasChanged = false;
         for (String peerNode : peerNodes) {

@@ -1,12 +1,12 @@
 package dev.custody.group.peer;
 
-import dev.custody.model.FeatureLevels;
-import dev.custody.group.delta.TransferScheduler;
 import dev.custody.custody.PeerRecord;
+import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RpoSuspension;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.SuspensionReason;
 import org.jspecify.annotations.Nullable;
 
@@ -97,11 +97,13 @@ final class SuspensionControl {
         }
         // After a second stalled receiver this primary hands over, and its successor would start to measure again.
         return nowMillis - blockStartMillis >= MIN_BLOCKED_MILLIS
-                || (losesLargePackets && mirror.getChannel().listStalledReplicas().size() > 1);
+                || (losesLargePackets
+                        && mirror.getChannel().listStalledReplicas().size() > 1);
     }
 
     private boolean isBlockedByStorage() {
-        return (mirror.isStandbyFull() && !mirror.canSendDeltas()) || mirror.getSender().isBlockedByDamage();
+        return (mirror.isStandbyFull() && !mirror.canSendDeltas())
+                || mirror.getSender().isBlockedByDamage();
     }
 
     private boolean isBulkPathStalled() {

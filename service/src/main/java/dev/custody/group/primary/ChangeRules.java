@@ -86,7 +86,10 @@ public record ChangeRules(PrimaryContext context) {
                 : refuse(
                         RefusalReason.RESTORE_IN_PROGRESS,
                         "{group} is still being copied from backup " + origin.backupId()
-                                + ". Next: custody group wait {group} --for protected");
+                                + ". Next: custody group wait {group} --for protected"
+                                + (origin.acceptsWrites()
+                                        ? ""
+                                        : ", or cancel the copy with custody group apply --remove-disks"));
     }
 
     /** A drill has no peer, so nothing would ever clear the flag that a custody change sets. */

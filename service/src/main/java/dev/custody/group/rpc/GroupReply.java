@@ -131,7 +131,13 @@ public sealed interface GroupReply {
             @Wire(6) boolean isRecordAwaited,
             @Wire(70) boolean needsWriteLease,
             @Wire(71) @Nullable Double takeoverLossSeconds) {
-        public PeerStatus(boolean reachable, CustodyState state, long epoch, UUID takeoverId, Protection protection, boolean isRecordAwaited) {
+        public PeerStatus(
+                boolean reachable,
+                CustodyState state,
+                long epoch,
+                UUID takeoverId,
+                Protection protection,
+                boolean isRecordAwaited) {
             this(reachable, state, epoch, takeoverId, protection, isRecordAwaited, false, null);
         }
     }

@@ -113,7 +113,8 @@ public record AuditedChange(
                     GroupCommand.RemoveInstances _,
                     GroupCommand.UnguardedWriterCommand _,
                     GroupCommand.SetEnforcement _,
-                    GroupCommand.SetSuspension _, GroupCommand.EndReseedSuspension _,
+                    GroupCommand.SetSuspension _,
+                    GroupCommand.EndReseedSuspension _,
                     GroupCommand.ArmTakeover _,
                     GroupCommand.SetWitnessTerms _,
                     GroupCommand.SetTakeoverDamping _,
@@ -159,6 +160,7 @@ public record AuditedChange(
                     GroupCommand.FillGap _,
                     GroupCommand.RecordCopiedAddress _,
                     GroupCommand.DetachOrigin _,
+                    GroupCommand.CompleteDisk _,
                     GroupCommand.ForgetOrigin _,
                     GroupCommand.ConfirmAudit _ -> null;
         };

@@ -28,11 +28,22 @@ public record CloneOrigin(
         @Stored("copiedAddress") long copiedAddress,
         @Stored("uncopiedBytes") long uncopiedBytes,
         @Stored("disk") @Nullable Disk disk) {
-    /** The only disk that an origin supplies. {@code sizeBytes} is that of the backup's disk. */
+    /**
+     * The only disk that an origin supplies.
+     *
+     * @param sizeBytes that of the backup's disk
+     * @param isReadOnly true if the disk accepts no write until it is copied, so that its group stays mirrored; otherwise null
+     */
     public record Disk(
             @Stored("number") int number,
             @Stored("sourceNumber") int sourceNumber,
-            @Stored("sizeBytes") long sizeBytes) {}
+            @Stored("sizeBytes") long sizeBytes,
+            @Stored("readOnly") @Nullable Boolean isReadOnly) {}
+
+    /** Returns whether clients write above this origin, which no snapshot may then separate from its blocks. */
+    public boolean acceptsWrites() {
+        return disk == null || disk.isReadOnly() == null;
+    }
 
     CloneOrigin withCopiedAddress(long address, long copiedBytes) {
         return new CloneOrigin(

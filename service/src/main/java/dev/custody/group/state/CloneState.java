@@ -2,6 +2,8 @@ package dev.custody.group.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.mirror.Layout;
+import dev.custody.mirror.SnapshotChain;
 import dev.custody.model.Stored;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +69,46 @@ final class CloneState {
         formerOrigins.addAll(listOrigins());
         origin = null;
         queuedOrigins.clear();
+    }
+
+    /** Lists the disks of the read-only origins in the layout, which the snapshots carry to the standby. */
+    void markIncompleteDisks(SnapshotChain chain, long timeMillis) {
+        Layout layout = requireNonNull(chain.getLayout());
+        Stream<Integer> copiedNumbers = listOrigins().stream()
+                .filter(candidate -> !candidate.acceptsWrites())
+                .flatMap(candidate -> candidate.listDiskNumbers().stream());
+        chain.changeLayout(
+                layout.withIncompleteDisks(Stream.concat(layout.listIncompleteDisks().stream(), copiedNumbers)
+                        .distinct()
+                        .toList()),
+                timeMillis);
+    }
+
+    void completeDisk(GroupCommand.CompleteDisk completion, SnapshotChain chain) {
+        detachDisks(List.of(completion.diskNumber()));
+        Layout layout = requireNonNull(chain.getLayout());
+        chain.changeLayout(
+                layout.withIncompleteDisks(layout.listIncompleteDisks().stream()
+                        .filter(number -> number != completion.diskNumber())
+                        .toList()),
+                completion.timeMillis());
+    }
+
+    /** Cancels the copies of the disks that are removed. */
+    void detachDisks(List<Integer> diskNumbers) {
+        List<CloneOrigin> origins = listOrigins();
+        origin = null;
+        queuedOrigins.clear();
+        for (CloneOrigin candidate : origins) {
+            if (candidate.disk() != null
+                    && diskNumbers.contains(candidate.disk().number())) {
+                formerOrigins.add(candidate);
+            } else if (origin == null) {
+                origin = candidate;
+            } else {
+                queuedOrigins.add(candidate);
+            }
+        }
     }
 
     private void detachOrigin() {

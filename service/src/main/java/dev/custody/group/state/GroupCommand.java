@@ -242,6 +242,12 @@ public sealed interface GroupCommand {
     @Stored("DetachOrigin")
     record DetachOrigin() implements CloneCommand {}
 
+    /** Like {@link DetachOrigin}, for a disk that has accepted no write until now. Feature level 2. */
+    @Stored("CompleteDisk")
+    record CompleteDisk(
+            @Stored("diskNumber") int diskNumber,
+            @Stored("timeMillis") long timeMillis) implements GroupCommand {}
+
     /** The former origin has released its backup. */
     @Stored("ForgetOrigin")
     record ForgetOrigin(@Stored("requestId") String requestId) implements CloneCommand {}

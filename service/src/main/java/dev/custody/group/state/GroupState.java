@@ -220,9 +220,21 @@ public final class GroupState {
         return paused;
     }
 
-    /** Returns whether no snapshot may be taken or sent: on an operator's order, or because the disks are incomplete. */
+    /** Returns whether no snapshot may be taken or sent: on an operator's order, or because writable disks are incomplete. */
     public boolean isMirrorSuspended() {
-        return paused || getOrigin() != null;
+        return paused || hasWritableOrigin();
+    }
+
+    /** The origins of one change are all writable or all read-only. */
+    boolean hasWritableOrigin() {
+        CloneOrigin origin = getOrigin();
+        return origin != null && origin.acceptsWrites();
+    }
+
+    /** See {@link Layout#listIncompleteDisks}. */
+    public List<Integer> listIncompleteDisks() {
+        Layout layout = chain.getLayout();
+        return layout == null ? List.of() : layout.listIncompleteDisks();
     }
 
     /** Returns whether a standby last heard that the group is protected, and may take over automatically. */
@@ -675,6 +687,7 @@ public final class GroupState {
             }
             case GroupCommand.FillGap(long timeMillis) -> chain.writeHead(timeMillis, editor);
             case GroupCommand.CloneCommand cloneCommand -> clone.apply(cloneCommand);
+            case GroupCommand.CompleteDisk completion -> clone.completeDisk(completion, chain);
             case GroupCommand.BeginClone begin -> {
                 beginTransition(editor).applyBeginClone(begin);
                 timelines.putTimeline(begin.timeline());
@@ -709,6 +722,7 @@ public final class GroupState {
                 removeDisks(change, editor);
                 clone.attachOrigins(change.origins());
                 chain.changeSpec(change.spec(), change.timeMillis());
+                clone.markIncompleteDisks(chain, change.timeMillis());
                 if (change.audit() != null) {
                     specHistory.addChange(change.audit(), custody.current().epoch());
                 }
@@ -789,6 +803,7 @@ public final class GroupState {
             fenceWriter(diskNumber);
         }
         if (!diskNumbers.isEmpty()) {
+            clone.detachDisks(diskNumbers);
             chain.writeHead(change.timeMillis(), editor);
         }
     }

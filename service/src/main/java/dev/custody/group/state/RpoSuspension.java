@@ -119,7 +119,7 @@ public final class RpoSuspension {
         if (state.getCustody().needsResync(state.getChain().listSnapshotIds())) {
             return SuspensionReason.SPLIT;
         }
-        if (state.getOrigin() != null) {
+        if (state.hasWritableOrigin()) {
             return SuspensionReason.SEEDING;
         }
         if (peer != null && state.hasStandbyLostSnapshot() && state.getSuspension().isReseedBlocked == null) {

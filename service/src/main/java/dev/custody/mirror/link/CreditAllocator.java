@@ -84,7 +84,9 @@ final class CreditAllocator {
                 nowMillis - nextRoundMillis + ROUND_INTERVAL_MILLIS);
         nextRoundMillis = nowMillis + ROUND_INTERVAL_MILLIS;
         capacity.advanceTime(nowMillis);
-        capacity.recordInFlightBytes(shards.values().stream().mapToLong(ShardAccounts::getInFlightBytes).sum());
+        capacity.recordInFlightBytes(shards.values().stream()
+                .mapToLong(ShardAccounts::getInFlightBytes)
+                .sum());
         if (!grantRequests()) {
             saturatedUntilMillis = nowMillis + SATURATION_MILLIS;
             scheduleRound();

@@ -33,6 +33,7 @@ public final class FlowScheduler {
     private int chunkBytes = LinkCapacity.MIN_CHUNK_BYTES;
     private long deliveredBytes;
     private long deliveredByteMillis;
+    private long controlDelayMillis;
     private @Nullable Long minLatencyMillis;
     private @Nullable Long minChunkLatencyMillis;
     private long reportSequence;
@@ -63,6 +64,15 @@ public final class FlowScheduler {
     /** Returns the most that the whole region may send. */
     public long getCeilingBytesPerSecond() {
         return ceilingBytesPerSecond.getAsLong();
+    }
+
+    public boolean hasFlows() {
+        return !flows.isEmpty();
+    }
+
+    /** Sets the round trip of control messages to the fastest node of the peer region, or 0 if it is not being measured. */
+    public void setControlDelayMillis(long delayMillis) {
+        controlDelayMillis = delayMillis;
     }
 
     public void addFlow(Flow flow) {
@@ -156,7 +166,8 @@ public final class FlowScheduler {
                         .toList(),
                 meter.listLoads(flows, nowMillis),
                 minChunkLatencyMillis,
-                deliveredByteMillis);
+                deliveredByteMillis,
+                controlDelayMillis);
         minLatencyMillis = null;
         minChunkLatencyMillis = null;
         regionNetwork.send(coordinator.chooseCoordinator(nowMillis), report);

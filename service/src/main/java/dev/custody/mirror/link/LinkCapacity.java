@@ -67,9 +67,9 @@ final class LinkCapacity {
         peakInFlightBytes = Math.max(peakInFlightBytes, byteCount);
     }
 
-    void recordLatency(long nowMillis, long latencyMillis) {
+    void recordLatency(long nowMillis, long latencyMillis, long controlDelayMillis) {
         delay.recordLatency(nowMillis, latencyMillis);
-        slowLink.updateWindow(nowMillis, delay.getDelayMillis(), minWindowBytes);
+        slowLink.updateWindow(nowMillis, delay.getDelayMillis(), controlDelayMillis, minWindowBytes);
     }
 
     void recordChunkLatency(long nowMillis, long latencyMillis) {
@@ -116,7 +116,9 @@ final class LinkCapacity {
                 delay.hasQueue() || (hasRefusedCredit && (isNearCeiling || hasLongQueue || slowLink.isLimiting())),
                 delay.getDelayMillis(),
                 // A path that counted as slow because of the link's queue would send outside the window.
-                slowLink.isLimiting() ? Math.max(chunkLatency.getMinMillis(), delay.getDelayMillis()) : chunkLatency.getMinMillis(),
+                slowLink.isLimiting()
+                        ? Math.max(chunkLatency.getMinMillis(), delay.getDelayMillis())
+                        : chunkLatency.getMinMillis(),
                 peakInFlightBytes);
     }
 }

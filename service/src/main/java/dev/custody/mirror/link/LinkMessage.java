@@ -23,6 +23,7 @@ public sealed interface LinkMessage extends Message {
      * @param minChunkLatencyMillis the same, among the large chunks
      * @param deliveredByteMillis the sum of each delivered chunk's bytes times its latency. It can wrap around
      * @param nodeLimitedRates the positive values of {@link Flow#getNodeLimitedBytesPerSecond}
+     * @param controlDelayMillis see {@link FlowScheduler#setControlDelayMillis}
      */
     @Wire(13)
     record DemandReport(
@@ -34,7 +35,8 @@ public sealed interface LinkMessage extends Message {
             @Wire(6) List<Long> nodeLimitedRates,
             @Wire(7) List<ResourceLoad> loads,
             @Wire(8) @Nullable Long minChunkLatencyMillis,
-            @Wire(9) long deliveredByteMillis)
+            @Wire(9) long deliveredByteMillis,
+            @Wire(70) long controlDelayMillis)
             implements LinkMessage {
         public DemandReport {
             demands = copyPerClass(demands);

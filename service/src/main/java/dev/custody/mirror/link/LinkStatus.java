@@ -16,4 +16,4 @@ public record LinkStatus(
         @Wire(2) boolean saturated,
         @Wire(3) long delayMillis,
         @Wire(4) long chunkLatencyMillis,
- @Wire(70) long peakInFlightBytes) {}
+        @Wire(70) long peakInFlightBytes) {}

@@ -63,7 +63,7 @@ final class ShardAccounts {
                 newReport.deliveredByteMillis() - report.deliveredByteMillis());
         Long latencyMillis = newReport.minLatencyMillis();
         if (latencyMillis != null) {
-            capacity.recordLatency(nowMillis, latencyMillis);
+            capacity.recordLatency(nowMillis, latencyMillis, newReport.controlDelayMillis());
         }
         Long chunkLatencyMillis = newReport.minChunkLatencyMillis();
         if (chunkLatencyMillis != null) {

@@ -23,15 +23,15 @@ final class SlowLinkWindow {
     }
 
     /**
-     * Follows each receipt. The window falls only while {@code delayMillis}, the lowest recent latency, shows a long queue.
-     * It rises with the delivery rate, and so survives idle periods. At {@code regularMinBytes} it no longer applies.
+     * Follows each receipt. The window falls only while {@code delayMillis}, the lowest recent latency, shows a long queue
+     * that control messages share, which a slow node's does not. It rises with the delivery rate, and so survives idle periods. At {@code regularMinBytes} it no longer applies.
      */
-    void updateWindow(long nowMillis, long delayMillis, long regularMinBytes) {
+    void updateWindow(long nowMillis, long delayMillis, long controlDelayMillis, long regularMinBytes) {
         roundTripMillis = Math.min(roundTripMillis, delayMillis);
         long targetBytes = Math.max(
                 LinkCapacity.MIN_CHUNK_BYTES,
                 deliveries.getBytesPerSecond(nowMillis) * (roundTripMillis + TARGET_QUEUE_MILLIS) / 1000);
-        windowBytes = delayMillis - roundTripMillis > MAX_QUEUE_MILLIS
+        windowBytes = Math.min(delayMillis, controlDelayMillis) - roundTripMillis > MAX_QUEUE_MILLIS
                 ? Math.min(windowBytes, targetBytes)
                 : Math.max(windowBytes, targetBytes);
         if (windowBytes >= regularMinBytes) {

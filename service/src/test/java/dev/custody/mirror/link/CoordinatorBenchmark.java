@@ -60,6 +60,7 @@ final class CoordinatorBenchmark {
                         List.of(),
                         listLoads(index, nodeCount),
                         80L,
+                        0,
                         0);
                 var shardId =
                         new CreditAllocator.ShardId(new NodeId("node" + index / Shards.COUNT, 1), index % Shards.COUNT);

@@ -182,6 +182,7 @@ final class ModelRegion {
         private void acknowledgeChunk(int byteCount, long sendMicros) {
             deliveredBytes += byteCount;
             deliveries.addBytes(scheduler.getTimeMillis(), byteCount);
+            shard.setControlDelayMillis((scheduler.getTimeMicros() - sendMicros) / 1000);
             shard.recordCommit(this, byteCount);
             shard.recordDelivery(byteCount, (scheduler.getTimeMicros() - sendMicros) / 1000);
             if (isDelivered()) {

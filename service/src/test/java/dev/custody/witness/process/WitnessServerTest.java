@@ -119,7 +119,8 @@ final class WitnessServerTest {
                 region.equals("north") ? "south" : "north",
                 RegionWitness.createSettings(settingsVersion, address),
                 true,
-                null, null);
+                null,
+                null);
         return new WitnessConnection(Runnable::run, tls).sendRequest(address, request);
     }
 }
