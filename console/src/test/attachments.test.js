@@ -18,6 +18,10 @@ testPage('names a stale client, and clears its entry', 'groups?id=billing', asyn
   await saveScreenshots(page, 'stale-clients');
 
   await page.getByRole('button', { name: 'Clear entries…' }).click();
+  await page
+    .getByRole('dialog')
+    .getByText(/cleared in north: 127\.0\.0\.1:\d+ \(disk data\)/)
+    .waitFor();
   await page.getByRole('dialog').getByRole('textbox').fill('stopped');
   await page.getByRole('dialog').getByRole('button', { name: 'Clear entries' }).click();
 

@@ -64,6 +64,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const isDayCountMissing = needsDays && !/^[1-9]\d{0,4}$/.test(dayText);
   const deletesAllCopies = 'backups' in proposal && proposal.action === 'delete_backup';
 
+  const clearsEntries = proposal.action === 'clear_attachments';
+
   /** @param {JobScope} scope @param {boolean} dryRun @param {Epochs | null} epochs */
   const submitJob = ({ region, names }, dryRun, epochs) =>
     getClient(session, region).submitJob({
@@ -90,6 +92,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         at: null,
       },
       ...(epochs && { confirmed_groups: epochs }),
+      ...(clearsEntries && !dryRun && { confirmed_messages: mapCheckedMessages() }),
       ...(proposal.force && { force: true }),
       dry_run: dryRun,
     });
@@ -106,12 +109,18 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   });
   const submittedRequestId = useRef('');
   const checkedJobs = check.data?.jobs ?? [];
-  const acceptedCount = checkedJobs.flatMap((job) => job.results).filter(({ outcome }) => outcome === 'done').length;
+  const acceptedResults = checkedJobs.flatMap((job) => job.results).filter(({ outcome }) => outcome === 'done');
+  const acceptedCount = acceptedResults.length;
   const refusals = [...checkedJobs.flatMap((job) => job.results), ...listOmittedRows(proposal, checkedJobs)].filter(
     (result) => result.outcome !== 'done',
   );
   const { isRunning, error, runOperation } = useOperation();
   const blocker = findBlocker();
+
+  /** The region clears only the entries that these messages name. @returns {Record<string, string>} */
+  function mapCheckedMessages() {
+    return Object.fromEntries(checkedJobs.flatMap((job) => job.results).map(({ group, message }) => [group, message]));
+  }
 
   /** Returns why the job cannot be submitted, or null if it can. */
   function findBlocker() {
@@ -214,6 +223,9 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
     proposal.action === 'restore_in_place' &&
       acceptedCount > 0 &&
       h('p', { id: 'restore-preview' }, `The result would be: ${checkedJobs[0].results[0].message}.`),
+    clearsEntries &&
+      acceptedCount > 0 &&
+      h(ResultTable, { results: acceptedResults, pageRowCount: REFUSAL_PAGE_ROW_COUNT }),
     refusals.length > 0 && [
       h(Notice, {
         tone: 'warning',

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the body of a job submission, and reduces it to the parameters that a retry must repeat. */
 final class JobRequests {
+    private static final int MAX_MESSAGE_LENGTH = 16 << 10;
     private static final Pattern CLIENT_USER = Pattern.compile("[^\\p{Cc}\\p{Cs}]{1,128}");
     private static final Duration MAX_RETENTION = Duration.ofDays(36_500);
     private static final int MAX_ATTEMPT = 1_000_000;
@@ -157,6 +158,14 @@ final class JobRequests {
         checkUse(action, "force", request.force(), Trait.ACCEPTS_FORCE);
         checkUse(action, "backups", request.backups() != null, Trait.ACCEPTS_BACKUPS);
         checkUse(action, "peer_epochs", request.peerEpochs() != null, Trait.STANDS_DOWN);
+        Map<String, String> messages = request.confirmedMessages();
+        checkUse(action, "confirmed_messages", messages != null, JobAction.CLEAR_ATTACHMENTS);
+        if (messages != null
+                && messages.values().stream()
+                        .anyMatch(message -> message == null || message.length() > MAX_MESSAGE_LENGTH)) {
+            throw ApiException.createInvalidRequest(
+                    "confirmed_messages: expected strings of up to %d characters".formatted(MAX_MESSAGE_LENGTH));
+        }
         checkUse(action, "target.at", target.at() != null, Trait.ACCEPTS_TIME);
         checkUse(action, "target.all_copies", target.allCopies(), Trait.ACCEPTS_ALL_COPIES);
         checkUse(action, "target.start_servers", target.startServers(), Trait.CREATES_CLONE);

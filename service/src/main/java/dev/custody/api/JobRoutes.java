@@ -21,8 +21,10 @@ import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.model.CustodyState;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.JobAction;
 import dev.custody.model.PlannedCustody;
+import dev.custody.model.RegionPair;
 import dev.custody.security.Caller;
 import java.time.Duration;
 import java.util.Comparator;
@@ -223,14 +225,21 @@ final class JobRoutes {
     }
 
     /** Restricts a new job to the groups and the custody that the client has shown to its operator. */
-    private static List<JobDefinition.Group> applyClientView(JobRequest request, List<JobDefinition.Group> groups) {
+    private List<JobDefinition.Group> applyClientView(JobRequest request, List<JobDefinition.Group> groups) {
         Map<String, @Nullable Long> confirmedGroups = request.confirmedGroups();
         Map<String, Long> peerEpochs = request.peerEpochs();
+        RegionPair pair = region.findRegionPair();
+        // A node of release 0.4.0 could not read such a job.
+        Map<String, String> messages =
+                request.confirmedMessages() == null || pair == null || pair.featureLevel() < FeatureLevels.SECOND
+                        ? Map.of()
+                        : request.confirmedMessages();
         return groups.stream()
                 .filter(group -> confirmedGroups == null || confirmedGroups.containsKey(group.name()))
                 .map(group -> group.withExpectedEpochs(
                         confirmedGroups == null ? null : confirmedGroups.get(group.name()),
                         peerEpochs == null ? null : peerEpochs.get(group.name())))
+                .map(group -> group.withConfirmedMessage(messages.get(group.name())))
                 .toList();
     }
 
@@ -249,7 +258,8 @@ final class JobRoutes {
                                 null,
                                 findNewerPeerEpoch(group.status()),
                                 group.status().splitBrainRisk(),
-                                group.status().startAfter()))
+                                group.status().startAfter(),
+                                null))
                 .toList();
     }
 

@@ -71,6 +71,7 @@ final class PlanSteps {
                 rows,
                 null,
                 null,
+                null,
                 null);
     }
 

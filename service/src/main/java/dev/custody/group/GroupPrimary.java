@@ -28,6 +28,7 @@ import dev.custody.group.io.DiskWriter;
 import dev.custody.group.io.HandoverTargets;
 import dev.custody.group.io.RateLimiter;
 import dev.custody.group.io.ReadCredits;
+import dev.custody.group.io.ResumptionGate;
 import dev.custody.group.io.UncommittedWrites;
 import dev.custody.group.io.WriteCredits;
 import dev.custody.group.io.WriterRegistration;
@@ -78,6 +79,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final DiskWriter writer;
     private final HandoverTargets handoverTargets;
     private final WriterRegistration registration;
+    private final ResumptionGate resumptionGate;
     private final RateLimiter rateLimiter;
     private final WriteCredits writeCredits;
     private final UncommittedWrites uncommittedWrites;
@@ -175,6 +177,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         this.peerSteps = new PeerSteps(context, mirror, actions);
         this.automaticTakeover = new AutomaticTakeover(context, mirror, actions);
         context.logRecoveryTerm();
+        this.resumptionGate = new ResumptionGate(context);
+        resumptionGate.logResumption();
         markBusy();
     }
 
@@ -228,6 +232,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         Runnable retryLater = () -> finish.accept(new GroupMessage.RetryLater(header.groupId(), header.callId()));
         if (runningCalls.exceedsLimit(call.request())
                 || incompleteDisks.defersRequest(call.request())
+                || resumptionGate.holdsRequest(call.request())
                 || (isWriterRequest(call.request()) && mirror.awaitsRollbackCheck())) {
             retryLater.run();
             return;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param hosts null unless the sender is a standby that answers under a confirmed term
  * @param replicaNodes the nodes that store a delta in the sender's region, its primary first
  * @param backlog null unless the sender is transferring a delta to its standby
- * @param unguardedWriters the clients that could write stale data if the sender, a standby, became active
+ * @param unguardedWriters the clients that could write stale data if the sender, a standby, became active; from any other sender, its clients of {@code GROUP/DISK}
  * @param stalledNodes the receiver's replicas to which the sender's bulk messages are lost
  * @param maxFreeingDeltaBytes the further data that a standby without space stages for a delta that frees more than that
  * @param stateUsage that of the fullest shard among the sender's replicas; null while all have ample room

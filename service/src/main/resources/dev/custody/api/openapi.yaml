@@ -1598,6 +1598,12 @@ components:
             job refuses with epoch_changed a group whose peer has another. A known job ignores it
           type: [object, 'null']
           additionalProperties: {type: integer, format: int64}
+        confirmed_messages:
+          description: >-
+            For clear_attachments. The message of each group's dry run, as the operator has seen it. A new job refuses with
+            clients_attached a group in which it would clear other entries. It has no effect during an upgrade from 0.4.0
+          type: [object, 'null']
+          additionalProperties: {type: string}
     BackupSelection:
       type: object
       additionalProperties: false

@@ -8,6 +8,7 @@ import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.DiskHandle;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
+import dev.custody.model.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -140,12 +141,24 @@ final class DiskSet {
         boolean isUncleared = wasUnclearedAtAttach || isUncleared();
         return error -> {
             if ((error == DiskError.NO_SPACE && mayLackSpace.getAsBoolean())
-                    || (error == DiskError.STALE_CLIENTS && isUncleared)) {
+                    || (error == DiskError.STALE_CLIENTS && (isUncleared || hasResumedFromDisks()))) {
                 continueIf(false, next);
             } else {
                 continueUnlessFailed(error, next);
             }
         };
+    }
+
+    /** Such a group refuses writes in a long cut. A refusal that outlasts the cut fails the run's final check. */
+    private boolean hasResumedFromDisks() {
+        return process
+                .region()
+                .getCatalog()
+                .getPlacement(Names.deriveGroupId(attachedGroupName))
+                .recovery()
+                .gaps()
+                .stream()
+                .anyMatch(gap -> gap.lastPosition().index() > 0);
     }
 
     private boolean isUncleared() {

@@ -52,6 +52,9 @@ class RestoredRegionTest {
 
         pair.cutLink();
         pair.restartRegion(pair.north, SimulatedNode::rollBackDisk);
+        if (restoredWriteCount > 0) {
+            pair.north.clearAttachments(GROUP_NAME);
+        }
         for (int remaining = restoredWriteCount; remaining > 0; remaining--) {
             pair.writeBytes(pair.north, BLOCK_BYTES);
         }

@@ -6,19 +6,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.ClientEntries;
+import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
+import dev.custody.model.DiskSpec;
 import dev.custody.model.FeatureLevels;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.Placement;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionPair;
+import dev.custody.model.ServerSpec;
 import dev.custody.simulation.CatalogStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +76,34 @@ final class StaleClientsTest {
 
         assertThat(reconnected.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
         assertThat(attachDisk(EXPORT_NAME).tryWrite()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void clearIsRefusedIfOtherEntriesWereShown(int clientCount) {
+        for (int index = 0; index < clientCount; index++) {
+            new ClientConnection(north, 0, "192.0.2." + index, "").closeSocket();
+        }
+        var last = new ClientConnection(north, 0, "192.0.2.100", "");
+        String shown = sendClear("dry-1", true, null).message();
+        last.closeSocket();
+
+        assertThat(sendClear("clear-1", false, shown).reason()).isEqualTo(RefusalReason.CLIENTS_ATTACHED);
+
+        String shownAgain = sendClear("dry-2", true, null).message();
+        attachDisk(EXPORT_NAME);
+        assertThat(sendClear("clear-2", false, shownAgain).outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    private CommandResult sendClear(String requestId, boolean dryRun, String confirmedMessage) {
+        GroupReply.Status status = north.awaitStatus(GROUP_NAME);
+        var attempt = new GroupRequest.Attempt(
+                requestId, 1, status.term(), status.epoch(), status.requestRecordCount(), "operator", dryRun);
+        return north.awaitReply(
+                        GROUP_NAME,
+                        new GroupRequest.Change(
+                                attempt, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE, false, confirmedMessage))
+                .result();
     }
 
     @Test
@@ -166,11 +200,125 @@ final class StaleClientsTest {
         assertThat(attachDisk(EXPORT_NAME).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "@1", "@1/7"})
+    void regionFromOldMediaAcceptsNoFormerClientDuringACut(String suffix) {
+        saveMediaAndMirrorWrite(EXPORT_NAME + suffix);
+        pair.cutLink();
+
+        pair.restartRegion(north, SimulatedNode::rollBackDisk);
+
+        assertThat(attachDisk(EXPORT_NAME + suffix).tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(north.awaitStatus(GROUP_NAME).clientEntries().fenced()).contains("old media");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePeerOrAClearAdmitsTheSameConnectionAfterARestartDuringACut(boolean isCleared) {
+        pair.cutLink();
+        pair.restartRegion(north, _ -> {});
+        ModelDisk server = attachDisk(EXPORT_NAME + "@1");
+        assertThat(server.tryWrite()).isEqualTo(DiskError.STALE_CLIENTS);
+
+        if (isCleared) {
+            north.clearAttachments(GROUP_NAME);
+        } else {
+            pair.link.healPartitions();
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+        }
+
+        assertThat(server.tryWrite()).isNull();
+    }
+
+    @Test
+    void writeAfterARestartOnlyWaitsThroughAShortCut() {
+        pair.cutLink();
+        pair.restartRegion(north, _ -> {});
+        pair.scheduler.schedule(Duration.ofSeconds(30), pair.link::healPartitions);
+
+        assertThat(attachDisk(EXPORT_NAME + "@1").tryWrite()).isNull();
+    }
+
+    @Test
+    void clientOfThePeerCannotWriteAfterATakeoverUntilAClear() {
+        attachMirroredClient();
+        pair.cutLink();
+        pair.restartRegion(south, _ -> {});
+        south.forceTakeover(GROUP_NAME);
+        assertThat(south.operator().getLatestResult().message()).contains("192.0.2.1:4711 (disk data) in region north");
+
+        var moved = new ClientConnection(south, 0, "198.51.100.1", "");
+        assertThat(moved.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+
+        moved.closeSocket();
+        south.clearAttachments(GROUP_NAME);
+        assertThat(new ClientConnection(south, 0, "198.51.100.1", "").writeByte(0))
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientOfThePeerThatHasSentDisconnectBlocksNoWrite(boolean endsBeforeCut) {
+        ClientConnection client = attachMirroredClient();
+        if (endsBeforeCut) {
+            client.sendDisconnect();
+            pair.scheduler.runFor(Duration.ofSeconds(1));
+        }
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        if (!endsBeforeCut) {
+            client.sendDisconnect();
+            pair.link.healPartitions();
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+        }
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no message can tell the standby of that client", withExceptions = AssertionError.class)
+    void clientThatAttachedToThePeerDuringACutCannotWriteAfterATakeover() {
+        pair.cutLink();
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        south.forceTakeover(GROUP_NAME);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNotNull();
+    }
+
+    @Test
+    void managedServersAndNewEpochsNeedNoCommandAfterATakeover() {
+        SimulatedHost.installHosts(south, GROUP_NAME);
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        List<ServerSpec> servers = List.of(
+                new ServerSpec("db", 1, null, Map.of(), Map.of(), spec.listDisks()),
+                new ServerSpec(
+                        "app", 1, SimulatedHost.DRIVER_NAME, Map.of(), Map.of(), List.of(new DiskSpec("app", 4096))));
+        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, servers, null), false));
+        attachMirroredClient();
+        north.region().listNodes().forEach(SimulatedNode::crash);
+        pair.restartRegion(south, _ -> {});
+
+        south.forceTakeover(GROUP_NAME);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "@2").writeByte(0))
+                .isNull();
+        pair.awaitStatus(south, status -> status.runningServers().contains("app"));
+    }
+
+    private ClientConnection attachMirroredClient() {
+        var client = new ClientConnection(north, 0, "192.0.2.1", "");
+        assertThat(client.writeByte(0)).isNull();
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        return client;
+    }
+
     @Test
     void rollbackDuringACutIsDetectedAfterTheLogHasGrownBack() {
         saveMediaAndMirrorWrite(EXPORT_NAME);
         pair.cutLink();
         pair.restartRegion(north, SimulatedNode::rollBackDisk);
+        north.clearAttachments(GROUP_NAME);
         ModelDisk other = attachDisk(GROUP_NAME + "/log@1");
         for (int writeIndex = 0; writeIndex < 100; writeIndex++) {
             assertThat(other.tryWrite()).isNull();

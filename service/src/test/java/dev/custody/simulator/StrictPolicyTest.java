@@ -219,6 +219,7 @@ final class StrictPolicyTest {
         pair.writeBytes(pair.north, BLOCK_BYTES);
         pair.restartRegion(pair.north, _ -> {});
         pair.cutLink();
+        pair.north.clearAttachments(GROUP_NAME);
         pair.writeBytes(pair.north, BLOCK_BYTES);
         pair.link.healPartitions();
 
@@ -307,6 +308,7 @@ final class StrictPolicyTest {
         startHeldWrite();
 
         pair.restartRegion(pair.north, _ -> {});
+        pair.north.clearAttachments(GROUP_NAME);
         startHeldWrite();
     }
 
@@ -396,6 +398,7 @@ final class StrictPolicyTest {
         pair.awaitWrite(write);
         pair.runJob(pair.north, JobAction.RESUME_MIRROR);
         pair.restartRegion(pair.north, _ -> {});
+        pair.north.clearAttachments(GROUP_NAME);
         assertWritesPassObjective(pair.north);
 
         pair.link.healPartitions();

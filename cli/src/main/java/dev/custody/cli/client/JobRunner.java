@@ -19,6 +19,7 @@ public final class JobRunner {
      * What an operator asks of a region.
      *
      * @param confirmedGroups by region, see {@link JobRequest#confirmedGroups}
+     * @param confirmedMessages by region, see {@link JobRequest#confirmedMessages}
      */
     public record Order(
             String requestId,
@@ -31,7 +32,8 @@ public final class JobRunner {
             @Nullable List<PlanRow> plan,
             @Nullable BackupSelection backups,
             @Nullable Map<String, Map<String, @Nullable Long>> confirmedGroups,
-            @Nullable Map<String, Long> peerEpochs) {
+            @Nullable Map<String, Long> peerEpochs,
+            @Nullable Map<String, Map<String, String>> confirmedMessages) {
         public Order(
                 String requestId,
                 JobAction action,
@@ -39,7 +41,7 @@ public final class JobRunner {
                 boolean force,
                 boolean dryRun,
                 JobTarget target) {
-            this(requestId, action, groups, force, dryRun, target, null, null, null, null, null);
+            this(requestId, action, groups, force, dryRun, target, null, null, null, null, null, null);
         }
 
         public Order(String requestId, JobAction action, GroupSelection groups, boolean force, boolean dryRun) {
@@ -58,7 +60,8 @@ public final class JobRunner {
                     plan,
                     backups,
                     confirmedGroups,
-                    peerEpochs);
+                    peerEpochs,
+                    confirmedMessages);
         }
 
         public Order withPriority(@Nullable Integer newPriority) {
@@ -73,7 +76,8 @@ public final class JobRunner {
                     plan,
                     backups,
                     confirmedGroups,
-                    peerEpochs);
+                    peerEpochs,
+                    confirmedMessages);
         }
 
         public Order withBackups(BackupSelection newBackups) {
@@ -88,7 +92,8 @@ public final class JobRunner {
                     plan,
                     newBackups,
                     confirmedGroups,
-                    peerEpochs);
+                    peerEpochs,
+                    confirmedMessages);
         }
 
         public Order withConfirmedGroups(Map<String, Map<String, @Nullable Long>> epochsByRegion) {
@@ -103,12 +108,40 @@ public final class JobRunner {
                     plan,
                     backups,
                     epochsByRegion,
-                    peerEpochs);
+                    peerEpochs,
+                    confirmedMessages);
         }
 
         public Order withPeerEpochs(Map<String, Long> epochs) {
             return new Order(
-                    requestId, action, groups, force, dryRun, target, priority, plan, backups, confirmedGroups, epochs);
+                    requestId,
+                    action,
+                    groups,
+                    force,
+                    dryRun,
+                    target,
+                    priority,
+                    plan,
+                    backups,
+                    confirmedGroups,
+                    epochs,
+                    confirmedMessages);
+        }
+
+        public Order withConfirmedMessages(Map<String, Map<String, String>> messagesByRegion) {
+            return new Order(
+                    requestId,
+                    action,
+                    groups,
+                    force,
+                    dryRun,
+                    target,
+                    priority,
+                    plan,
+                    backups,
+                    confirmedGroups,
+                    peerEpochs,
+                    messagesByRegion);
         }
 
         /** Returns the order for one step of a resync plan. */
@@ -122,6 +155,7 @@ public final class JobRunner {
                     JobTarget.NONE,
                     null,
                     rows,
+                    null,
                     null,
                     null,
                     null);
@@ -163,7 +197,10 @@ public final class JobRunner {
                 order.confirmedGroups() == null
                         ? null
                         : order.confirmedGroups().getOrDefault(region.getRegionName(), Map.of()),
-                order.peerEpochs());
+                order.peerEpochs(),
+                order.confirmedMessages() == null
+                        ? null
+                        : order.confirmedMessages().get(region.getRegionName()));
         return retrier.retryRequest(() -> region.submitJob(request));
     }
 

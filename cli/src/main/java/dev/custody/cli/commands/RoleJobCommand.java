@@ -71,7 +71,7 @@ abstract class RoleJobCommand extends JobCommand {
                 confirmationVerb == null
                         ? order
                         : confirmPreviews(
-                                order,
+                                restrictOrder(order, previews.responses().values()),
                                 previews.responses().values(),
                                 "%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames))),
                 FollowUp.NONE);
@@ -79,6 +79,11 @@ abstract class RoleJobCommand extends JobCommand {
 
     /** Receives each region's dry run before the confirmation, and may throw. */
     void reviewPreviews(Collection<JobView> previews) {}
+
+    /** Returns the order that is sent once {@code previews} are confirmed. */
+    JobRunner.Order restrictOrder(JobRunner.Order order, Collection<JobView> previews) {
+        return order;
+    }
 
     boolean isForced() {
         return false;

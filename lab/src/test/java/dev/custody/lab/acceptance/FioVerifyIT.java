@@ -27,7 +27,8 @@ class FioVerifyIT {
         operator.splitGroup(SOUTH);
         runFio(SOUTH, EXPORT_NAME, "--verify=crc32c", "--verify_only").assertSuccess();
         runFio(NORTH, EXPORT_NAME, formatPattern(NORTH), "--do_verify=1").assertSuccess();
-        runFio(SOUTH, EXPORT_NAME, formatPattern(SOUTH), "--do_verify=1").assertSuccess();
+        // fio sends no DISC, so its runs in north have left entries that south knows.
+        runFio(SOUTH, EXPORT_NAME + "@2", formatPattern(SOUTH), "--do_verify=1").assertSuccess();
         String backupExport = "backup:" + operator.resyncGroup(NORTH) + "/disk";
 
         runFio(NORTH, backupExport, formatPattern(NORTH), "--verify_only").assertSuccess();

@@ -44,7 +44,7 @@ class WitnessIT {
             runLocalCommand("witness", "cut", "--region", NORTH);
             Operator.awaitCondition("south takes over")
                     .until(() -> operator.getState(SOUTH).equals("active"));
-            try (NbdClient south = cluster.connectExport(SOUTH, GROUP + "/data")) {
+            try (NbdClient south = cluster.connectExport(SOUTH, GROUP + "/data@2")) {
                 south.write(0, BLOCK);
             }
             CompletableFuture<Void> heldWrite = north.writeAsync(0, BLOCK);

@@ -128,6 +128,8 @@ class SplitBrainReportsIT {
         GroupView.Status status = scenario.readStatus(NORTH, GROUP_NAME);
         assertThat(status.protection()).isEqualTo(Protection.PEER_UNREACHABLE);
         assertThat(status.peer().reachable()).isFalse();
+        assertThat(status.clientEntries().fenced()).contains("old media");
+        scenario.runUntilDone(NORTH, JobAction.CLEAR_ATTACHMENTS, GROUP_NAMES, false);
         group.appendWrites(NORTH, 10, 3_000);
         scenario.getLink().healLink();
         scenario.waitUntilSplit(GROUP_NAMES);

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *     differs from the value, unless that is null
  * @param peerEpochs for a new resync or reseed, the peer region's epochs that the client has seen, by group. A region
  *     cannot know them while the link is down
+ * @param confirmedMessages for a new clear, the message of each group's dry run. A group with other entries by then is refused
  */
 public record JobRequest(
         String requestId,
@@ -43,7 +44,8 @@ public record JobRequest(
         @Nullable List<PlanRow> plan,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BackupSelection backups,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, @Nullable Long> confirmedGroups,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> peerEpochs) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, Long> peerEpochs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> confirmedMessages) {
     public JobRequest {
         target = requireNonNullElse(target, JobTarget.NONE);
     }
@@ -65,6 +67,7 @@ public record JobRequest(
                 clientUser,
                 attempt,
                 JobTarget.NONE,
+                null,
                 null,
                 null,
                 null,

@@ -143,7 +143,9 @@ public record Job(
                         action == JobAction.RESEED,
                         submitted.planned(),
                         submitted.peerEpoch());
-            default -> new GroupRequest.Change(current, action, resolveTarget(groupIndex), force);
+            default ->
+                new GroupRequest.Change(
+                        current, action, resolveTarget(groupIndex), force, submitted.confirmedMessage());
         };
     }
 

@@ -35,6 +35,7 @@ public record JobDefinition(
      *     this region saw at submission
      * @param splitBrainRisk whether the group was flagged, so that both regions may have had the same role for it
      * @param jobDependencies the groups in its {@code start_after} that belong to this job
+     * @param confirmedMessage for a clear, the message of the dry run that the operator has seen. Null below feature level 2
      */
     public record Group(
             @Stored("name") String name,
@@ -45,7 +46,8 @@ public record JobDefinition(
             @Stored("backupId") @Nullable String backupId,
             @Stored("peerEpoch") @Nullable Long peerEpoch,
             @Stored("splitBrainRisk") boolean splitBrainRisk,
-            @Stored("jobDependencies") List<String> jobDependencies) {
+            @Stored("jobDependencies") List<String> jobDependencies,
+            @Stored("confirmedMessage") @Nullable String confirmedMessage) {
         public Group {
             // Jobs of releases before 0.4.0 lack them.
             jobDependencies = requireNonNullElse(jobDependencies, List.of());
@@ -58,7 +60,7 @@ public record JobDefinition(
                 @Nullable PlannedCustody planned,
                 boolean mayRunServers,
                 @Nullable String backupId) {
-            this(name, epoch, requestRecordCount, planned, mayRunServers, backupId, null, false, List.of());
+            this(name, epoch, requestRecordCount, planned, mayRunServers, backupId, null, false, List.of(), null);
         }
 
         public Group(String name, @Nullable Long epoch, long requestRecordCount) {
@@ -76,7 +78,22 @@ public record JobDefinition(
                     backupId,
                     newPeerEpoch == null ? peerEpoch : newPeerEpoch,
                     splitBrainRisk,
-                    jobDependencies);
+                    jobDependencies,
+                    confirmedMessage);
+        }
+
+        public Group withConfirmedMessage(@Nullable String message) {
+            return new Group(
+                    name,
+                    epoch,
+                    requestRecordCount,
+                    planned,
+                    mayRunServers,
+                    backupId,
+                    peerEpoch,
+                    splitBrainRisk,
+                    jobDependencies,
+                    message);
         }
 
         public Group withJobDependencies(List<String> groupNames) {
@@ -89,7 +106,8 @@ public record JobDefinition(
                     backupId,
                     peerEpoch,
                     splitBrainRisk,
-                    groupNames);
+                    groupNames,
+                    confirmedMessage);
         }
     }
 }

@@ -16,12 +16,23 @@ import dev.custody.model.RefusalReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Removes the entries of clients that have stopped. Unless {@code force} is set, it is refused while a client that it would admit is connected. */
-record ClearAttachmentsAction(PrimaryContext context, UnmanagedClientCheck clientCheck, boolean force)
-        implements GroupAction {
+/**
+ * Removes the entries of clients that have stopped.
+ *
+ * @param force clears although a client that it would admit is connected
+ * @param confirmedMessage that of a dry run, which must have named the same entries; null if none was shown
+ */
+record ClearAttachmentsAction(
+        PrimaryContext context,
+        UnmanagedClientCheck clientCheck,
+        boolean force,
+        @Nullable String confirmedMessage) implements GroupAction {
+    private static final String KEPT_PREFIX = "; may still be connected, and may write: ";
+    private static final String UNREACHABLE_PREFIX =
+            "; the clients of these nodes are unknown, because they did not answer: ";
+
     @Override
     public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
         return context.getRules().checkEpoch(context.getProposed().getCustody(), expectedEpoch);
@@ -45,15 +56,34 @@ record ClearAttachmentsAction(PrimaryContext context, UnmanagedClientCheck clien
     }
 
     private void clearEntries(AttemptRun run, Set<Long> closedIds, List<String> unreachableNodes) {
-        String message = describeClear(closedIds)
-                + (unreachableNodes.isEmpty()
-                        ? ""
-                        : "; %s did not answer, so its clients are unknown"
-                                .formatted(NameLists.abbreviateNames(unreachableNodes)));
+        String cleared = describeClearedEntries(closedIds);
+        if (run.refuseIfPresent(checkConfirmed(cleared))) {
+            return;
+        }
+        GroupState state = context.getProposed();
+        List<String> kept = state.listCurrentConnectionIds().stream()
+                .filter(id -> !closedIds.contains(id))
+                .map(state.getUnguardedWriters()::getDescription)
+                .toList();
+        String message = cleared
+                + (kept.isEmpty() ? "" : KEPT_PREFIX + NameLists.abbreviateNames(kept))
+                + (unreachableNodes.isEmpty() ? "" : UNREACHABLE_PREFIX + NameLists.abbreviateNames(unreachableNodes));
         if (!run.attempt().dryRun() && context.describeClientEntries().fenced() != null) {
             context.propose(new GroupCommand.ClearFencedClients());
         }
         run.finishAsDone(message, entry -> UnmanagedClientCheck.createClear(context, entry, closedIds));
+    }
+
+    private @Nullable Refusal checkConfirmed(String cleared) {
+        return confirmedMessage == null
+                        || confirmedMessage.equals(cleared)
+                        || confirmedMessage.startsWith(cleared + KEPT_PREFIX)
+                        || confirmedMessage.startsWith(cleared + UNREACHABLE_PREFIX)
+                ? null
+                : context.getRules()
+                        .refuse(
+                                RefusalReason.CLIENTS_ATTACHED,
+                                "the client entries of {group} in {local} have changed since they were shown, so none was cleared. Next: custody attachment list {group}, then repeat this command");
     }
 
     private @Nullable Refusal checkStopped(RegionAttachments attachments) {
@@ -83,21 +113,19 @@ record ClearAttachmentsAction(PrimaryContext context, UnmanagedClientCheck clien
                                 .isFenced(layout.diskNames().indexOf(client.diskName()), client.externalClient()));
     }
 
-    private String describeClear(Set<Long> closedIds) {
+    /** The text identifies the entries, also where it omits some. */
+    private String describeClearedEntries(Set<Long> closedIds) {
         GroupState state = context.getProposed();
-        ClientEntries entries = context.describeClientEntries();
-        List<String> cleared =
-                new ArrayList<>(Stream.concat(Stream.ofNullable(entries.stale()), Stream.ofNullable(entries.fenced()))
-                        .toList());
-        List<String> kept = new ArrayList<>();
-        for (long connectionId : state.listCurrentConnectionIds()) {
-            (closedIds.contains(connectionId) ? cleared : kept)
-                    .add(state.getUnguardedWriters().getDescription(connectionId));
-        }
+        List<String> clients = new ArrayList<>(state.listRefusedClients(context.getRecoveryTerm()));
+        state.listCurrentConnectionIds().stream()
+                .filter(closedIds::contains)
+                .forEach(id -> clients.add(state.getUnguardedWriters().getDescription(id)));
         String region = context.getRegions().localRegion();
-        return (cleared.isEmpty()
-                        ? "no stale or closed connection is known in " + region
-                        : "cleared in %s: %s".formatted(region, NameLists.abbreviateNames(cleared)))
-                + (kept.isEmpty() ? "" : "; may still be connected, and may write: " + NameLists.abbreviateNames(kept));
+        if (clients.isEmpty()) {
+            return "no stale or closed connection is known in " + region;
+        }
+        String names = NameLists.abbreviateNames(clients);
+        return "cleared in %s: %s".formatted(region, names)
+                + (names.equals(String.join(", ", clients)) ? "" : " (list %08x)".formatted(clients.hashCode()));
     }
 }

@@ -128,7 +128,10 @@ public final class GroupActions {
     public void runChange(GroupRequest.Change request, Consumer<GroupReply> respond) {
         AttemptRun run = createRun(request.attempt(), request.action(), respond);
         JobTarget target = request.target();
-        if (target.at() == null) {
+        if (request.action() == JobAction.CLEAR_ATTACHMENTS) {
+            run.runAction(
+                    new ClearAttachmentsAction(context, clientCheck, request.force(), request.confirmedMessage()));
+        } else if (target.at() == null) {
             runChange(run, target, request.force());
         } else if (!run.answerIfClosed()) {
             boolean isSideAmbiguous = run.action() == JobAction.RESTORE_IN_PLACE
@@ -187,7 +190,6 @@ public final class GroupActions {
             case START_DRILL ->
                 new DrillAction(clones, backup, mirror.findSnapshotAgeMillis(), target.startServers(), force);
             case START_SERVERS -> new ServerStartup.StartAction(startup, force);
-            case CLEAR_ATTACHMENTS -> new ClearAttachmentsAction(context, clientCheck, force);
             case KEEP_BRANCH -> new KeepBranchAction(context);
             case CREATE_BACKUP ->
                 new CreateAction(
@@ -218,8 +220,8 @@ public final class GroupActions {
                 yield new RestoreInPlaceAction(
                         context, mirror, servers, clientCheck, source, force, isPeerOptional, peerEpoch);
             }
-            case TAKEOVER, RELEASE, RESYNC, RESEED ->
-                throw new IllegalArgumentException("action=%s has its own request type".formatted(run.action()));
+            case TAKEOVER, RELEASE, RESYNC, RESEED, CLEAR_ATTACHMENTS ->
+                throw new IllegalArgumentException("action=%s is dispatched separately".formatted(run.action()));
         };
     }
 

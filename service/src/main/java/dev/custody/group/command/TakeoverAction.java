@@ -125,7 +125,8 @@ record TakeoverAction(
     private CommandResult describeResult(long epoch) {
         String template = "active at epoch " + epoch + (getCustody().current().isStandby() ? describeSource() : "");
         if (getCustody().current().isStandby()) {
-            template += UnmanagedClientCheck.describeStaleWriters(context);
+            template += UnmanagedClientCheck.describeStaleWriters(
+                    context, context.getProposed().findPeerClientsAtTakeover());
         }
         String backupId = findNewerBackupId();
         if (backupId != null) {

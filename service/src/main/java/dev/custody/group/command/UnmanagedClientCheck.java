@@ -11,8 +11,11 @@ import dev.custody.model.NameLists;
 import dev.custody.model.RefusalReason;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,9 +103,11 @@ public final class UnmanagedClientCheck {
     }
 
     /** Returns a template's clause that names the clients which are stale after the result's change, or an empty string. */
-    static String describeStaleWriters(PrimaryContext context) {
-        String writers = context.describeClientEntries().describeAllClients();
-        return writers == null
+    static String describeStaleWriters(PrimaryContext context, @Nullable String peerClients) {
+        String writers = Stream.of(context.describeClientEntries().describeAllClients(), peerClients)
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(", "));
+        return writers.isEmpty()
                 ? ""
                 : "; {group}/DISK refuses writes in {local}, because these clients could reconnect with stale data: "
                         + writers + describeRemedy("{local}");
@@ -113,7 +118,7 @@ public final class UnmanagedClientCheck {
     }
 
     static String formatWarning(PrimaryContext context) {
-        return context.getRules().formatMessage(describeStaleWriters(context));
+        return context.getRules().formatMessage(describeStaleWriters(context, null));
     }
 
     /** A name that was deleted keeps its clients, which would reconnect to the new group's disks. */

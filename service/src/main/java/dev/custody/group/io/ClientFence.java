@@ -11,7 +11,7 @@ import dev.custody.model.FeatureLevels;
 record ClientFence(PrimaryContext context) {
     /** Also fences the identity of a client that has returned while its successor is connected. */
     boolean refusesWrites(Attachment attachment) {
-        if (context.getProposed().refusesWrites(attachment)) {
+        if (context.getProposed().refusesWrites(attachment) || getClients().awaitsConfirmation(attachment.client())) {
             return true;
         }
         ExternalClient client = attachment.client();

@@ -66,6 +66,7 @@ public final class GroupMirror {
     private final PeerContact contact;
     private final LinkHandover linkHandover;
     private final ForkCheck forkCheck;
+    private final PeerClients peerClients;
     private final StandbyCompleteness completeness;
     private final TakeoverLoss takeoverLoss;
     private final StandbyLease standbyLease;
@@ -97,6 +98,7 @@ public final class GroupMirror {
             BranchBudget budget) {
         this.context = context;
         this.ticker = ticker;
+        this.peerClients = new PeerClients(context);
         this.localReport = new LocalReport(context, this, servers);
         this.writeTimes = writeTimes;
         Network link = transfers.getLink();
@@ -161,6 +163,10 @@ public final class GroupMirror {
 
     WriteLease getWriteLease() {
         return writeLease;
+    }
+
+    PeerClients getPeerClients() {
+        return peerClients;
     }
 
     public LinkHandover getLinkHandover() {
@@ -246,6 +252,9 @@ public final class GroupMirror {
         LocalReport.Announcement current = localReport.buildAnnouncement();
         if (!current.equals(announcement)) {
             announcement = current;
+            channel.exchangeReports();
+        }
+        if (peerClients.takeReportRequest()) {
             channel.exchangeReports();
         }
         channel.advanceTime(nowMillis);
@@ -342,7 +351,7 @@ public final class GroupMirror {
 
     /**
      * Returns whether the group has resumed from its disks, and the peer may be about to tell whether those are old media.
-     * A region that is cut off cannot wait for that.
+     * In a region that is cut off, only unmanaged writers wait longer.
      */
     public boolean awaitsRollbackCheck() {
         PeerRecord peer = context.getCommitted().getCustody().peer();
@@ -595,6 +604,7 @@ public final class GroupMirror {
         if (isRolledBack) {
             forkCheck.handleCurrentRecord(record);
         }
+        peerClients.handleReport(report);
         branch.handleReport(report);
         receiver.handleReport(report);
     }

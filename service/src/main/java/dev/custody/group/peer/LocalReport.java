@@ -24,7 +24,6 @@ import dev.custody.storage.Layers;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a group's committed state to the peer region. */
@@ -118,11 +117,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 context.getLog().listEntryNodes(),
                 mirror.getSender().describeBacklog(SuspensionControl.computeMaxEndAgeMillis(state)),
                 mirror.getChannel().listStalledReplicas(),
-                state.getCustody().current().isStandby()
-                        ? Stream.ofNullable(state.describeClientEntries(context.getRecoveryTerm())
-                                        .stale())
-                                .toList()
-                        : List.of(),
+                mirror.getPeerClients().reportClients(),
                 receiver.computeMaxFreeingDeltaBytes(),
                 new StateLimits(context).findHighUsage(),
                 isTakeoverPending(),

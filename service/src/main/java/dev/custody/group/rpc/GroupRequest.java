@@ -215,13 +215,23 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Any action that has no request type of its own. {@code force} lets a restore, a drill or a failover ignore clients. */
+    /**
+     * Any action that has no request type of its own. {@code force} lets a restore, a drill or a failover ignore clients.
+     *
+     * @param confirmedMessage for a clear, the message of the dry run that the operator has seen
+     */
     @Wire(11)
     record Change(
             @Wire(1) Attempt attempt,
             @Wire(2) JobAction action,
             @Wire(3) JobTarget target,
-            @Wire(4) boolean force) implements GroupRequest<GroupReply.Command> {
+            @Wire(4) boolean force,
+            @Wire(25) @Nullable String confirmedMessage)
+            implements GroupRequest<GroupReply.Command> {
+        public Change(Attempt attempt, JobAction action, JobTarget target, boolean force) {
+            this(attempt, action, target, force, null);
+        }
+
         public Change(Attempt attempt, JobAction action, JobTarget target) {
             this(attempt, action, target, false);
         }

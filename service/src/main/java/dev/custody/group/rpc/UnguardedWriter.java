@@ -9,6 +9,11 @@ import dev.custody.model.Wire;
  */
 public record UnguardedWriter(
         @Wire(1) long connectionId, @Wire(2) String description) {
+    /** Returns whether {@code description} names the client of a Unix socket. */
+    public static boolean isLocal(String description) {
+        return description.startsWith("local ");
+    }
+
     /** Returns the end of every description that names {@code diskName}. */
     public static String formatDiskSuffix(String diskName) {
         return " (disk %s)".formatted(diskName);

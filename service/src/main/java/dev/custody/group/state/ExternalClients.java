@@ -37,6 +37,23 @@ public final class ExternalClients {
     @Stored("replacedWriters")
     private final List<Writer> replacedWriters = new ArrayList<>();
 
+    /** The term in which the group last resumed from its disks. */
+    @Stored("resumedTerm")
+    private long resumedTerm;
+
+    /** The epoch at that time, until the peer or an operator has confirmed that those disks were not old media. */
+    @Stored("unconfirmedEpoch")
+    private @Nullable Long unconfirmedEpoch;
+
+    public long getResumedTerm() {
+        return resumedTerm;
+    }
+
+    /** Returns whether {@code client} may have cached writes that the disks have lost, if they are old media. */
+    public boolean awaitsConfirmation(@Nullable ExternalClient client) {
+        return unconfirmedEpoch != null && client != null && client.mayHaveAttachedAt(unconfirmedEpoch);
+    }
+
     /** Returns whether an unmanaged client has attached to the disk with {@code @EPOCH}. */
     public boolean hasEpochClient(int diskNumber) {
         return epochClientDiskNumbers.contains(diskNumber);
@@ -67,12 +84,23 @@ public final class ExternalClients {
     }
 
     List<String> listFencedClients(@Nullable Layout layout) {
-        return layout == null
-                ? List.of()
-                : replacedWriters.stream()
-                        .map(writer -> "%s (disk %s, which another client has written since)"
-                                .formatted(writer.identity(), layout.diskNames().get(writer.diskNumber())))
-                        .toList();
+        List<String> clients = new ArrayList<>();
+        if (unconfirmedEpoch != null) {
+            clients.add(
+                    "any unmanaged client (all replicas have restarted, and the peer has not confirmed that they are not old media)");
+        }
+        if (layout != null) {
+            replacedWriters.forEach(writer -> clients.add("%s (disk %s, which another client has written since)"
+                    .formatted(writer.identity(), layout.diskNames().get(writer.diskNumber()))));
+        }
+        return clients;
+    }
+
+    /** If the peer has found a rollback, an earlier entry has recorded that as a recovery with data loss. */
+    void recordPeerCheck(long checkedTerm) {
+        if (checkedTerm == resumedTerm) {
+            unconfirmedEpoch = null;
+        }
     }
 
     void apply(GroupCommand.ExternalClientCommand command, long epoch) {
@@ -94,7 +122,14 @@ public final class ExternalClients {
                 writers.values().removeIf(writer -> writer.connectionId() == connectionId);
                 replacedWriters.removeIf(writer -> writer.connectionId() == connectionId);
             }
-            case GroupCommand.ClearFencedClients _ -> replacedWriters.clear();
+            case GroupCommand.RecordResumption(long term, boolean needsConfirmation) -> {
+                resumedTerm = term;
+                unconfirmedEpoch = needsConfirmation ? epoch : null;
+            }
+            case GroupCommand.ClearFencedClients _ -> {
+                replacedWriters.clear();
+                unconfirmedEpoch = null;
+            }
         }
     }
 
@@ -110,6 +145,7 @@ public final class ExternalClients {
         epochClientDiskNumbers.clear();
         writers.clear();
         replacedWriters.clear();
+        unconfirmedEpoch = null;
     }
 
     private void addReplacedWriter(Writer writer) {

@@ -90,6 +90,11 @@ public sealed interface GroupCommand {
     @Stored("MarkWritersStale")
     record MarkWritersStale() implements UnguardedWriterCommand {}
 
+    /** Names the clients of {@code GROUP/DISK} that the peer lists, or is null if it has none. From feature level 2 on. */
+    @Stored("RecordPeerClients")
+    record RecordPeerClients(
+            @Stored("description") @Nullable String description) implements UnguardedWriterCommand {}
+
     /** The peer has found that this region lost log entries, which may have listed clients. */
     @Stored("RecordLostWriters")
     record RecordLostWriters() implements UnguardedWriterCommand {}
@@ -139,6 +144,12 @@ public sealed interface GroupCommand {
 
     @Stored("RemoveDiskWriter")
     record RemoveDiskWriter(@Stored("connectionId") long connectionId) implements ExternalClientCommand {}
+
+    /** All replicas have restarted, and the group has resumed in {@code term}. From feature level 2 on. */
+    @Stored("RecordResumption")
+    record RecordResumption(
+            @Stored("term") long term,
+            @Stored("needsConfirmation") boolean needsConfirmation) implements ExternalClientCommand {}
 
     @Stored("ClearFencedClients")
     record ClearFencedClients() implements ExternalClientCommand {}

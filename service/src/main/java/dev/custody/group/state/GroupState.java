@@ -371,6 +371,27 @@ public final class GroupState {
                         Stream.concat(stale.stream(), current.stream()).toList(), List.of(), fenced);
     }
 
+    /** Lists the stale and the fenced clients of {@link #describeClientEntries} in full. */
+    public List<String> listRefusedClients(long recoveryTerm) {
+        List<String> clients = new ArrayList<>(unguardedWriters.listStaleWriters(recoveryTerm));
+        if (!mayHaveCurrentWriters()) {
+            clients.addAll(unguardedWriters.listCurrentWriters(writers.keySet(), chain.getLayout()));
+        }
+        if (retainsServedContent()) {
+            clients.addAll(getExternalClients().listFencedClients(chain.getLayout()));
+        }
+        return clients;
+    }
+
+    /** Names the peer's clients that a takeover would make stale, because the disks may lack their last writes. */
+    public @Nullable String findPeerClientsAtTakeover() {
+        return custody.current().isStandby()
+                        && !custody.holdsFinalSnapshot(
+                                chain.getNewest().snapshot().id())
+                ? unguardedWriters.findReportedPeerClients()
+                : null;
+    }
+
     /** Lists the connections to {@code GROUP/DISK} that have attached to the disks' present content. */
     public List<Long> listCurrentConnectionIds() {
         return mayHaveCurrentWriters() ? unguardedWriters.listCurrentConnectionIds() : List.of();
@@ -561,6 +582,9 @@ public final class GroupState {
         if (isContentReplacedBy(command)) {
             removedDisks.forgetRemovals();
             getExternalClients().forgetDisks();
+        }
+        if (command instanceof GroupCommand.TakeOver) {
+            unguardedWriters.recordTakeover(findPeerClientsAtTakeover());
         }
         applyCommand(index, command, editor);
         if (!Objects.equals(previousLayout, chain.getLayout())
@@ -761,9 +785,11 @@ public final class GroupState {
                     custody = custody.raiseEpochFloor();
                     backups.resendHoldRecords();
                     backups.offerPointsAgain();
+                    unguardedWriters.recordPeerRollback();
                 }
                 custody = beginTransition(editor).applyPeerRecord(observation.peer(), observation.lacksPoint() != null);
                 isHoldSuspended &= !custody.isFollowedByPeer();
+                getExternalClients().recordPeerCheck(observation.peer().checkedPeerTerm());
             }
             case GroupCommand.ConfirmAudit confirmation ->
                 unconfirmedChanges.headMap(confirmation.logIndex(), true).clear();

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -65,6 +66,46 @@ public final class UnguardedWriters {
     @Stored("clearedRecoveryTerm")
     private long clearedRecoveryTerm;
 
+    /** The clients of {@code GROUP/DISK} that the peer last reported to this standby. One address may lead to both regions. */
+    @Stored("reportedPeerClients")
+    private @Nullable String reportedPeerClients;
+
+    /** Those of a takeover that may have lost their writes, until the peer lists no client or an operator clears them. */
+    @Stored("stalePeerClients")
+    private @Nullable String stalePeerClients;
+
+    public @Nullable String findReportedPeerClients() {
+        return reportedPeerClients;
+    }
+
+    public boolean hasStalePeerClients() {
+        return stalePeerClients != null;
+    }
+
+    /** Lists the clients that could reach the peer region through the address that they use for this one. */
+    public List<String> listNetworkClients() {
+        return Stream.concat(
+                        descriptions.values().stream().filter(description -> !UnguardedWriter.isLocal(description)),
+                        isIncomplete ? Stream.of(DROPPED_WRITERS) : Stream.empty())
+                .toList();
+    }
+
+    void recordTakeover(@Nullable String peerClients) {
+        reportedPeerClients = null;
+        if (peerClients != null) {
+            stalePeerClients = peerClients;
+        }
+    }
+
+    /** The peer has lost its list, so only an operator can tell that those clients have stopped. */
+    void recordPeerRollback() {
+        Stream.of(stalePeerClients, reportedPeerClients)
+                .filter(Objects::nonNull)
+                .forEach(staleUnknownWriters::add);
+        stalePeerClients = null;
+        reportedPeerClients = null;
+    }
+
     public long getLoggedRecoveryTerm() {
         return loggedRecoveryTerm;
     }
@@ -93,6 +134,9 @@ public final class UnguardedWriters {
 
     /** Returns whether a client that has cached other content could use the export name of {@code attachment}. */
     public boolean refusesWrites(Attachment attachment) {
+        if (attachment.server() == null && stalePeerClients != null) {
+            return true;
+        }
         Attachment.ServerIdentity server = attachment.server();
         if (server == null) {
             return !staleConnectionIds.isEmpty()
@@ -123,6 +167,9 @@ public final class UnguardedWriters {
                 .map(descriptions::get)
                 .forEach(result::add);
         result.addAll(staleUnknownWriters);
+        if (stalePeerClients != null) {
+            result.add(stalePeerClients);
+        }
         return result;
     }
 
@@ -185,6 +232,12 @@ public final class UnguardedWriters {
                 descriptions.remove(connectionId);
                 staleConnectionIds.remove(connectionId);
             }
+            case GroupCommand.RecordPeerClients(String description) -> {
+                reportedPeerClients = description;
+                if (description == null) {
+                    stalePeerClients = null;
+                }
+            }
             case GroupCommand.RecordLostWriters _ -> hasLostWriters = true;
             case GroupCommand.MarkWritersStale _ -> markWritersStale(writtenDiskNumbers, layout);
             case GroupCommand.ClearUnguardedWriters clear -> {
@@ -196,6 +249,7 @@ public final class UnguardedWriters {
                         .retainAll(Set.copyOf(requireNonNullElse(clear.keptConnectionIds(), List.<Long>of())));
                 staleConnectionIds.clear();
                 staleUnknownWriters.clear();
+                stalePeerClients = null;
                 clearedRecoveryTerm = clear.recoveryTerm();
                 isIncomplete = false;
                 hasLostWriters = false;

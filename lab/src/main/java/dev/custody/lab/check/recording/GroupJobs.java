@@ -233,6 +233,7 @@ final class GroupJobs {
                 plan == null ? null : List.of(plan),
                 null,
                 null,
+                null,
                 null);
         Deadline deadline = new Deadline(RecordingContext.STALL_TIMEOUT);
         JobView job = RecordingContext.retryStep(() -> region.submitJob(body));

@@ -1,0 +1,71 @@
+package dev.custody.group.peer;
+
+import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.GroupState;
+import dev.custody.group.state.UnguardedWriters;
+import dev.custody.mirror.PeerReport;
+import dev.custody.model.FeatureLevels;
+import dev.custody.model.NameLists;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Exchanges the clients of {@code GROUP/DISK} with the peer, whose takeover must not let them write onto older content. */
+final class PeerClients {
+    private final PrimaryContext context;
+    private boolean hasReportedClients;
+
+    PeerClients(PrimaryContext context) {
+        this.context = context;
+    }
+
+    /** Returns {@link PeerReport#unguardedWriters} for a report that is about to be sent. */
+    List<String> reportClients() {
+        List<String> clients = listClients();
+        hasReportedClients = !clients.isEmpty();
+        return clients;
+    }
+
+    /** An attach waits for the next report, so that a tool's short connection costs no exchange. The last DISC does not wait. */
+    boolean takeReportRequest() {
+        boolean isOutdated = hasReportedClients && listClients().isEmpty();
+        hasReportedClients &= !isOutdated;
+        return isOutdated;
+    }
+
+    void handleReport(PeerReport report) {
+        if (!context.hasFeatureLevel(FeatureLevels.SECOND)) {
+            return;
+        }
+        GroupState state = context.getProposed();
+        UnguardedWriters writers = state.getUnguardedWriters();
+        if (report.unguardedWriters().isEmpty()) {
+            if (writers.findReportedPeerClients() != null || writers.hasStalePeerClients()) {
+                context.propose(new GroupCommand.RecordPeerClients(null));
+            }
+        } else if (state.getCustody().current().isStandby()
+                && !report.record().custody().isStandby()) {
+            String description = "%s in region %s"
+                    .formatted(
+                            String.join(", ", report.unguardedWriters()),
+                            context.getRegions().peerRegion());
+            if (!Objects.equals(description, writers.findReportedPeerClients())) {
+                context.propose(new GroupCommand.RecordPeerClients(description));
+            }
+        }
+    }
+
+    private List<String> listClients() {
+        GroupState state = context.getCommitted();
+        if (state.getCustody().current().isStandby()) {
+            return Stream.ofNullable(state.describeClientEntries(context.getRecoveryTerm())
+                            .stale())
+                    .toList();
+        }
+        List<String> clients = state.getUnguardedWriters().listNetworkClients();
+        return clients.isEmpty() || !context.hasFeatureLevel(FeatureLevels.SECOND)
+                ? List.of()
+                : List.of(NameLists.abbreviateNames(clients));
+    }
+}
