@@ -21,6 +21,8 @@ the gaps, and that jump has a gap. Two histories are confused only if their term
 
 - Term 1 also meant that no earlier boot could have granted a lease. With a random first term, new groups waited 2 s after a node's start, and seven tests failed.
 - The last gap tells the peer where the group resumed, also on 0.4.0 nodes. A gap for skipped terms therefore goes first in the list.
+- A merged gap holds real history, unlike the others. After a power loss a current copy's applied position fell into one, so both followers were kept and the group
+  stalled, in 4 of 500 seeds of the new scenario. Only the end of the log decides now, and a follower ignores the gaps before the term that it has joined.
 - Requiring every former replica's answer made a second recovery wait for the node that the first had given up.
 
 ## Tests

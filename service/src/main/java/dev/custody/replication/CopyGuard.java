@@ -23,6 +23,9 @@ final class CopyGuard {
     /** The term that this boot found on its disk, until a placement has accounted for it. */
     private long unverifiedTerm;
 
+    /** The gaps up to this term say nothing about the entries that its primary has sent, which can lie in a merged one. */
+    private long followedTerm;
+
     CopyGuard(ReplicationContext context, Replica replica) {
         this.context = context;
         this.replica = replica;
@@ -59,6 +62,10 @@ final class CopyGuard {
                 && !placement.recovery().hasGapAt(copy.getLastPosition())) {
             copy.setLineage(lineage);
         }
+    }
+
+    void recordFollowedTerm(long term) {
+        followedTerm = term;
     }
 
     boolean isCopyKept() {
@@ -115,9 +122,11 @@ final class CopyGuard {
         return unknownTerm > 0
                 || copy.isKept()
                 || recovery.gaps().stream()
-                        .anyMatch(gap -> gap.containsPosition(copy.getAppliedPosition())
-                                || (gap.containsPosition(lastPosition)
-                                        && (gap.followsRecovery() || !copy.isDamaged())));
+                        .filter(gap -> gap.resumedTerm() > followedTerm)
+                        .filter(gap -> gap.containsPosition(lastPosition))
+                        .anyMatch(gap -> gap.followsRecovery()
+                                || !copy.isDamaged()
+                                || recovery.hasGapAt(copy.getAppliedPosition()));
     }
 
     private String getNodeName() {

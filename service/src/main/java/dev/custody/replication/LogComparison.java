@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
@@ -234,7 +235,9 @@ final class LogComparison {
         long term = Placements.chooseResumedTerm(placement, highestTerm, winner);
         LogPosition lastPosition = replica.getCopy().getLastPosition();
         Lineage lineage = replica.getCopy().findLineage();
+        // Release 0.4.0 keeps a current copy whose last checkpoint lies in a merged gap.
         int maxGapCount = Placements.coversReplicas(placement, placement.inSync())
+                        && context.catalog().getFeatureLevel() >= FeatureLevels.SECOND
                 ? MAX_GAP_COUNT
                 : MAX_GAP_COUNT_WITH_OUTDATED_REPLICA;
         RecoveryState recovery = placement

@@ -187,6 +187,7 @@ final class Replica {
             return;
         }
         if (role == null) {
+            guard.recordFollowedTerm(message.term());
             role = new Follower(context, this, sender, 0, 0);
         }
         if (role instanceof Follower follower && follower.getPrimaryNode().equals(sender)) {

@@ -6,6 +6,7 @@ import dev.custody.model.FeatureLevels;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.simulation.InMemoryVolume;
+import dev.custody.storage.StorageOptions;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -111,6 +112,26 @@ class ForgottenHistoryTest extends GroupFixture {
 
         assertThat(getPlacement().recovery().keptTerms()).isEmpty();
         assertThat(region.getNode("n3").storesGroup(groupId)).isFalse();
+    }
+
+    @Test
+    void keepsNoCurrentCopyWhoseCheckpointPredatesTheRecordedGaps() {
+        var slowRegion = new ReplicaRegion(7, 3, StorageOptions.DEFAULT);
+        UUID slowId = slowRegion.createGroup(List.of("n1", "n2", "n3"));
+        slowRegion.commitWrites(slowId, 1);
+        slowRegion
+                .getScheduler()
+                .runFor(StorageOptions.DEFAULT.checkpointInterval().multipliedBy(2));
+
+        for (int count = 0; count < 12; count++) {
+            slowRegion.listNodes().forEach(ReplicaNode::cutPower);
+            slowRegion.listNodes().forEach(ReplicaNode::start);
+            slowRegion.commitWrites(slowId, 1);
+            slowRegion.waitForConvergence();
+        }
+
+        assertThat(slowRegion.getCatalog().getPlacement(slowId).recovery().keptTerms())
+                .isEmpty();
     }
 
     /** Stores the placement that release 0.4.0 chose for a new group. */
