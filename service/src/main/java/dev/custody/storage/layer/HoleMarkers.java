@@ -9,8 +9,6 @@ import dev.custody.storage.file.OutputFiles;
 import dev.custody.storage.file.StorageContext;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -22,15 +20,23 @@ final class HoleMarkers {
     /** No data block has this entry. It differs from 0 in one byte, so a concurrent read sees one or the other. */
     static final long ENTRY = 'H';
 
+    private static final long NO_PARTITION = -1;
+
     private final StorageContext context;
     private final OutputFiles output;
     private final Base previous;
-    private final Map<Long, BitSet> changedPartitions = new HashMap<>();
+    private final NavigableMap<Long, PageBitmap> filledPages;
+
+    /** Only the partition that is being written is dense, because a fold can touch thousands. */
+    private BitSet currentPages = new BitSet();
+
+    private long currentPartitionIndex = NO_PARTITION;
 
     HoleMarkers(StorageContext context, OutputFiles output, Base previous) {
         this.context = context;
         this.output = output;
         this.previous = previous;
+        filledPages = new TreeMap<>(previous.filledPages());
     }
 
     /** Fills the pages of the entries {@code [from, to)}, which have data or are about to be written. */
@@ -70,15 +76,24 @@ final class HoleMarkers {
 
     /** The result holds once the output has been synced. */
     NavigableMap<Long, PageBitmap> listFilledPages() {
-        NavigableMap<Long, PageBitmap> filledPages = new TreeMap<>(previous.filledPages());
-        changedPartitions.forEach((index, pages) -> filledPages.put(index, new PageBitmap(pages.toByteArray())));
-        return filledPages;
+        storeCurrentPages();
+        return new TreeMap<>(filledPages);
     }
 
     private BitSet getPages(long partitionIndex) {
-        return changedPartitions.computeIfAbsent(
-                partitionIndex,
-                _ -> BitSet.valueOf(previous.getFilledPages(partitionIndex).bits()));
+        if (partitionIndex != currentPartitionIndex) {
+            storeCurrentPages();
+            currentPartitionIndex = partitionIndex;
+            currentPages =
+                    filledPages.getOrDefault(partitionIndex, PageBitmap.EMPTY).toBitSet();
+        }
+        return currentPages;
+    }
+
+    private void storeCurrentPages() {
+        if (currentPartitionIndex != NO_PARTITION) {
+            filledPages.put(currentPartitionIndex, PageBitmap.copyPages(currentPages));
+        }
     }
 
     private void erasePartOfPage(String fileName, BitSet pages, long from, long to) {
