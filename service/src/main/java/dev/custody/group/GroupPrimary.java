@@ -27,7 +27,6 @@ import dev.custody.group.io.DiskReader;
 import dev.custody.group.io.DiskWriter;
 import dev.custody.group.io.HandoverTargets;
 import dev.custody.group.io.RateLimiter;
-import dev.custody.group.io.ReadCredits;
 import dev.custody.group.io.ResumptionGate;
 import dev.custody.group.io.UncommittedWrites;
 import dev.custody.group.io.WriteCredits;
@@ -64,9 +63,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's primary for one term: routes requests, peer messages, commits and time to its parts. */
 final class GroupPrimary implements PrimaryTicker.Primary {
-    /** Reads up to this length need no {@link ReadCredits}, so that they do not wait for large ones. */
-    private static final int MAX_SMALL_READ_BYTES = 32 << 10;
-
     /** A clone's unanswered read stops counting after this time, because its origin may be stalled. */
     private static final Duration CLONE_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
 
@@ -222,7 +218,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         Call header = removeWriteData(call);
         Consumer<GroupMessage> finish = message -> {
             shard.context().regionNetwork().send(caller.name(), message);
-            if (isLargeRead(header.request()) && !message.getFlow().isControl()) {
+            if (header.request() instanceof GroupRequest.Read
+                    && !message.getFlow().isControl()) {
                 // Until the data has left, a resent call must not have it read and sent again.
                 runAfterSend(caller, () -> runningCalls.removeCall(caller, header));
             } else {
@@ -271,15 +268,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 : call;
     }
 
-    private static boolean isLargeRead(GroupRequest<?> request) {
-        return request instanceof GroupRequest.Read read && read.length() > MAX_SMALL_READ_BYTES;
-    }
-
     private void startRead(NodeId caller, GroupRequest.Read read, Consumer<GroupReply> respond, Runnable retryLater) {
-        if (!isLargeRead(read)) {
-            cloneRequests.handleRequest(read, respond, retryLater);
-            return;
-        }
         context.getLog().runUnderLease(() -> {
             if (mayReadOrigin(read)) {
                 queueCloneRead(caller, read, respond, retryLater);

@@ -15,17 +15,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A primary starts no further reads while its earlier responses are unsent. */
 final class UnsentReadsTest {
     private static final String CLONE_NAME = "restored";
-    private static final int READ_BYTES = 64 << 10;
-    private static final int MAX_UNSENT_READ_COUNT = (128 << 20) / READ_BYTES;
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void boundsUnsentResponsesAndThenAnswersEveryRead(boolean isClone) {
+    @CsvSource({"false, 64", "true, 64", "false, 32", "true, 32"})
+    void boundsUnsentResponsesAndThenAnswersEveryRead(boolean isClone, int readKibibytes) {
+        int readBytes = readKibibytes << 10;
+        int maxUnsentReadCount = (128 << 20) / readBytes;
         var fixture = new BackupFixture(1, false);
         Site site = fixture.north;
         NetworkFabric network = site.region().getNetwork();
@@ -38,20 +38,19 @@ final class UnsentReadsTest {
         }
         String groupName = isClone ? CLONE_NAME : GROUP_NAME;
         var read = new GroupRequest.Read(
-                BackupFixture.attachDisk(site, groupName, isClone ? null : fixture.backupId), 0, READ_BYTES);
-        byte[] expectedData = Arrays.copyOf(fixture.backupContent, READ_BYTES);
+                BackupFixture.attachDisk(site, groupName, isClone ? null : fixture.backupId), 0, readBytes);
+        byte[] expectedData = Arrays.copyOf(fixture.backupContent, readBytes);
         List<Runnable> sendCompletions = new ArrayList<>();
         network.setBulkSentExecutor(sendCompletions::add);
 
         List<CompletableFuture<Boolean>> results = Stream.generate(() -> site.region()
                         .callGroup(groupName, read)
                         .thenApply(reply -> Arrays.equals(reply.data(), expectedData)))
-                .limit(MAX_UNSENT_READ_COUNT + 1)
+                .limit(maxUnsentReadCount + 1)
                 .toList();
         fixture.pair.scheduler.runFor(Duration.ofSeconds(1));
 
-        assertThat(results.stream().filter(CompletableFuture::isDone).count())
-                .isBetween(1L, (long) MAX_UNSENT_READ_COUNT);
+        assertThat(results.stream().filter(CompletableFuture::isDone).count()).isBetween(1L, (long) maxUnsentReadCount);
 
         network.setBulkSentExecutor(Runnable::run);
         sendCompletions.forEach(Runnable::run);

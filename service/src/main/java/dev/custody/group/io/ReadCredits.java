@@ -18,20 +18,26 @@ public final class ReadCredits {
     private static final int CALLER_BYTES = Blocks.MAX_REQUEST_BYTES;
     private static final long SHARD_BYTES = 4L * CALLER_BYTES;
 
+    /** A read of up to this size can pass the waiting ones, by using a reserve. */
+    private static final int MAX_SMALL_READ_BYTES = 32 << 10;
+
+    private static final int CALLER_RESERVE_BYTES = 2 << 20;
+    private static final int SHARD_RESERVE_BYTES = 8 << 20;
+
     private final EventLoop loop;
     private final CreditPool shardPool;
     private final Map<String, CreditPool> poolsByCaller = new HashMap<>();
 
     public ReadCredits(EventLoop loop) {
         this.loop = loop;
-        shardPool = new CreditPool(loop, SHARD_BYTES, 0);
+        shardPool = new CreditPool(loop, SHARD_BYTES, SHARD_RESERVE_BYTES);
     }
 
     /** Runs {@code start}, possibly inside this call, with the idempotent action that releases the read's memory. */
     public void submitRead(String callerName, Flow flow, int length, Consumer<Runnable> start) {
         new Read(flow, Math.clamp(length, 0, CALLER_BYTES), start)
-                .requestCallerCredit(
-                        poolsByCaller.computeIfAbsent(callerName, _ -> new CreditPool(loop, CALLER_BYTES, 0)));
+                .requestCallerCredit(poolsByCaller.computeIfAbsent(
+                        callerName, _ -> new CreditPool(loop, CALLER_BYTES, CALLER_RESERVE_BYTES)));
     }
 
     private final class Read {
@@ -51,7 +57,7 @@ public final class ReadCredits {
         }
 
         private void runWithCredit(CreditPool pool, Runnable task) {
-            credits.add(pool.requestCredit(flow, byteCount, /* mayUseReserve= */ false, task));
+            credits.add(pool.requestCredit(flow, byteCount, byteCount <= MAX_SMALL_READ_BYTES, task));
             if (credits.getLast().isGranted()) {
                 task.run();
             }
