@@ -50,6 +50,10 @@ final class FollowerProgress {
     /** The previous session's copy, which retains the entries after its image until they have all been sent. */
     private @Nullable CopySender finishedCopy;
 
+    /** Whether the log after an image was discarded before the follower had received it. */
+    private boolean hasOutlastedLog;
+
+    private @Nullable CopyPacer copyPacer;
     private boolean replied;
     private boolean damaged;
     private boolean beyondLogRepair;
@@ -201,6 +205,9 @@ final class FollowerProgress {
     }
 
     long computeMaxCommitIndex() {
+        if (copyPacer != null && !isNearlyCaughtUp()) {
+            return copyPacer.computeMaxCommitIndex(context.getTickCount());
+        }
         return isNearlyCaughtUp() ? getMatchIndex() : pacer.computeMaxCommitIndex();
     }
 
@@ -232,12 +239,12 @@ final class FollowerProgress {
             long previousIndex = getMatchIndex();
             logSender.recordAck(ack);
             if (previousIndex > 0 && !primary.isRequired(node)) {
-                meter.addBytes(log.estimateBytes(previousIndex, getMatchIndex()));
+                recordSentBytes(log.estimateBytes(previousIndex, getMatchIndex()));
             }
         } else if (message instanceof PayloadAck ack && logSender != null) {
             logSender.getPayloads().recordAck(ack);
         } else if (message instanceof CopyProgress progress && copySender != null) {
-            meter.addBytes(copySender.recordProgress(progress));
+            recordSentBytes(copySender.recordProgress(progress));
         }
     }
 
@@ -263,6 +270,8 @@ final class FollowerProgress {
         }
         nextDiscardTick = NOT_WAITING;
         if (isNearlyCaughtUp()) {
+            hasOutlastedLog = false;
+            copyPacer = null;
             releaseFinishedCopy();
         }
         if (isReceivingRanges && hasRangeCopyFailed()) {
@@ -307,6 +316,13 @@ final class FollowerProgress {
                 : copySender.hasFailed() || copySender.isCancelled();
     }
 
+    private void recordSentBytes(long byteCount) {
+        meter.addBytes(byteCount);
+        if (copyPacer != null) {
+            copyPacer.recordProgress(context.getTickCount(), byteCount, primary.getCommitIndex());
+        }
+    }
+
     private void releaseFinishedCopy() {
         if (finishedCopy != null) {
             finishedCopy.close();
@@ -341,6 +357,7 @@ final class FollowerProgress {
                 rejection.diverged() || (isReplicaUnusable && (copySender == null || !copySender.hasSentLastChunk()));
         beyondLogRepair = rejection.diverged() || previousIndex < log.getFirstIndex() - 1;
         if (beyondLogRepair) {
+            hasOutlastedLog |= finishedCopy != null || (copySender != null && copySender.hasSentLastChunk());
             close();
         } else {
             startLogSession(previousIndex);
@@ -388,6 +405,10 @@ final class FollowerProgress {
         close();
         meter.startCopy(stagedBytes);
         copySender = new CopySender(context, primary, node, plan);
+        if (hasOutlastedLog) {
+            copyPacer = new CopyPacer(
+                    log::estimateBytes, log::getLastIndex, context.getTickCount(), primary.getCommitIndex());
+        }
     }
 
     /** This only sizes a copy. Its export checks the follower's log position. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The claims on one node's volume that its free space does not show, for all shards. Thread-safe. */
 public final class SpaceLedger {
@@ -24,6 +25,8 @@ public final class SpaceLedger {
     private final Map<Claim, Long> bytesByClaim = new HashMap<>();
     private final Map<Purpose, Long> bytesByPurpose = new ConcurrentHashMap<>();
     private final Map<String, Long> discardableBytesByNodeName = new ConcurrentHashMap<>();
+
+    private final AtomicLong retainedLogBytes = new AtomicLong();
 
     /** Replaces the group's reservation. A {@code byteCount} of 0 ends it. */
     public synchronized void setReservation(Purpose purpose, UUID groupId, long byteCount) {
@@ -46,6 +49,15 @@ public final class SpaceLedger {
         return getReservedBytes(purpose)
                 + (purpose == Purpose.RESYNC ? getReservedBytes(Purpose.REBUILD) : 0)
                 - bytesByClaim.getOrDefault(new Claim(purpose, groupId), 0L);
+    }
+
+    /** Returns the size of the log that all shards keep only for other replicas, including files that await their deletion. */
+    public long getRetainedLogBytes() {
+        return retainedLogBytes.get();
+    }
+
+    public void addRetainedLogBytes(long byteCount) {
+        retainedLogBytes.addAndGet(byteCount);
     }
 
     public long getReservedBytes(Purpose purpose) {

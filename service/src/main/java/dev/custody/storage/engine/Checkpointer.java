@@ -36,6 +36,16 @@ final class Checkpointer {
 
     private static final int PREPARED_GROUPS_PER_TASK = 8;
 
+    /** How little space a checkpoint finds, which decides what it keeps for other replicas. */
+    enum Shortage {
+        NONE,
+        /** It keeps only a short log for a copy in progress, and the tracked changes. */
+        NEARLY_FULL,
+        /** It keeps only the tracked changes. */
+        FULL,
+        RESERVE_IN_USE
+    }
+
     private final StorageContext context;
     private final WriteAheadLog writeAheadLog;
     private final SpaceMonitor space;
@@ -64,6 +74,7 @@ final class Checkpointer {
 
     void start() {
         inProgress = false;
+        groups.forEach(group -> group.getLog().recordRetainedBytes());
         context.loop().scheduleRepeatedly(CHECK_INTERVAL, this::runPeriodicCheck);
         startIfLogIsLong();
     }
@@ -91,7 +102,11 @@ final class Checkpointer {
         return Math.clamp(2 * countLogBytes() / maxLogBytes - 1, 0, 1);
     }
 
-    long getAvailableBytes() {
+    long getObtainableBytes() {
+        return space.getObtainableBytes(countLogBytes());
+    }
+
+    private long getAvailableBytes() {
         return space.getAvailableBytes(countLogBytes());
     }
 
@@ -101,11 +116,14 @@ final class Checkpointer {
 
     private void runPeriodicCheck() {
         boolean isVolumeFull = getAvailableBytes() == 0;
+        // Capturing a group during a shortage discards the log that it retains.
+        List<DiskGroupStore> retainingGroups = space.needsRetainedLogSpace(countLogBytes())
+                ? groups.stream()
+                        .filter(group -> group.getLog().hasArchivedAppliedEntries())
+                        .toList()
+                : List.of();
+        retainingGroups.forEach(this::markDirty);
         if (isVolumeFull) {
-            // Capturing a group on a full volume discards the log that it retains.
-            groups.stream()
-                    .filter(group -> group.getLog().hasArchivedAppliedEntries())
-                    .forEach(this::markDirty);
             groups.forEach(group -> group.getStaging().discardCopy());
         }
         long nowMillis = context.loop().getMonotonicMillis();
@@ -121,6 +139,7 @@ final class Checkpointer {
             lastCleanMillis = nowMillis;
         } else if (nowMillis - lastCleanMillis
                         >= context.options().checkpointInterval().toMillis()
+                || !retainingGroups.isEmpty()
                 || (isVolumeFull && countReclaimableBytes() > 0)
                 || (isIdle && countReclaimableBytes() >= minReclaimedBytes)
                 || (isSpaceLow && countReclaimableBytes() - countLogBytes() >= minReclaimedBytes)) {
@@ -171,9 +190,16 @@ final class Checkpointer {
         context.loop().execute(remainingGroups.isEmpty() ? this::captureGroups : () -> prepareGroups(remainingGroups));
     }
 
+    private Shortage measureShortage() {
+        if (getAvailableBytes() == 0) {
+            return getExtendedBytes() == 0 ? Shortage.RESERVE_IN_USE : Shortage.FULL;
+        }
+        return space.needsRetainedLogSpace(countLogBytes()) ? Shortage.NEARLY_FULL : Shortage.NONE;
+    }
+
     private void captureGroups() {
         lastCleanMillis = context.loop().getMonotonicMillis();
-        boolean isVolumeFull = getAvailableBytes() == 0;
+        Shortage shortage = measureShortage();
         Capture capture = new Capture(
                 writeAheadLog.rollSegment(),
                 writeAheadLog.getEndOffset(),
@@ -183,7 +209,7 @@ final class Checkpointer {
                         .map(DiskGroupStore::getEncodedImage)
                         .toList(),
                 dirtyGroups.stream()
-                        .map(group -> group.captureCheckpoint(isVolumeFull))
+                        .map(group -> group.captureCheckpoint(shortage))
                         .toList(),
                 List.copyOf(retiredHolds));
         dirtyGroups.clear();

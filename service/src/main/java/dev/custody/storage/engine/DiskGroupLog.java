@@ -99,6 +99,8 @@ final class DiskGroupLog implements GroupLog {
         LogEntry findEntry(long index);
     }
 
+    private static final int RESERVE_TO_SHORT_LOG_RATIO = 8;
+
     private final StorageContext context;
     private final DiskGroupStore group;
     private final WriteAheadLog writeAheadLog;
@@ -362,12 +364,15 @@ final class DiskGroupLog implements GroupLog {
      * Discards the applied entries that nothing retains, and captures the rest. Retained entries are archived at once.
      * Unapplied ones stay where they are for one checkpoint, since nearly all are about to be applied.
      */
-    Capture captureLog(long exportedIndex, boolean isVolumeFull) {
+    Capture captureLog(long exportedIndex, Checkpointer.Shortage shortage) {
         long appliedIndex = group.getAppliedIndex();
         long excessIndex = locations.findExcessIndex(context.options().maxArchiveBytes());
         // An export is exempt from the size limit: without the entries after it, a long copy would have to start again.
-        long unneededIndex =
-                isVolumeFull ? appliedIndex : Math.min(Math.max(retainedIndex - 1, excessIndex), exportedIndex);
+        long unneededIndex = switch (shortage) {
+            case NONE -> Math.min(Math.max(retainedIndex - 1, excessIndex), exportedIndex);
+            case NEARLY_FULL -> isShortLog(exportedIndex, appliedIndex) ? exportedIndex : appliedIndex;
+            case FULL, RESERVE_IN_USE -> appliedIndex;
+        };
         locations.discardThrough(Math.min(unneededIndex, appliedIndex));
         int movedCount = locations
                 .listTailLocations(0, Math.max(appliedIndex, lastCapturedIndex))
@@ -401,6 +406,20 @@ final class DiskGroupLog implements GroupLog {
     @Override
     public long estimateBytes(long previousIndex, long endIndex) {
         return locations.estimateBytes(previousIndex, endIndex);
+    }
+
+    /** Tells the space monitor of the archives that only other replicas need. Layers may still refer to their bulk files. */
+    void recordRetainedBytes() {
+        locations
+                .listArchivesThrough(group.getAppliedIndex())
+                .forEach(archive -> context.space().recordRetainedLog(archive.fileName(), archive.countOwnBytes()));
+    }
+
+    /** Returns whether the entries after {@code previousIndex} are all present, and few enough to be kept on a nearly full volume. */
+    private boolean isShortLog(long previousIndex, long appliedIndex) {
+        return previousIndex + 1 >= getFirstIndex()
+                && estimateBytes(previousIndex, appliedIndex)
+                        <= context.getReservedBytes() / RESERVE_TO_SHORT_LOG_RATIO;
     }
 
     boolean hasArchivedAppliedEntries() {

@@ -406,7 +406,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
         preparedState = new EncodedState(appliedIndex, machineStateSource.get());
     }
 
-    GroupCheckpoint captureCheckpoint(boolean isVolumeFull) {
+    GroupCheckpoint captureCheckpoint(Checkpointer.Shortage shortage) {
         long exportedIndex = exports.stream()
                 .mapToLong(export -> export.getHeader().appliedIndex())
                 .min()
@@ -415,15 +415,15 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
                 ? preparedState.bytes()
                 : machineStateSource.get();
         preparedState = null;
-        ChangeHistory history =
-                changes.captureHistory(!isVolumeFull && (log.retainsAppliedEntries() || !exports.isEmpty()));
+        ChangeHistory history = changes.captureHistory(!exports.isEmpty()
+                || (log.retainsAppliedEntries() && shortage != Checkpointer.Shortage.RESERVE_IN_USE));
         return new GroupCheckpoint(
                 this,
                 appliedIndex,
                 machineState,
                 tree.getBase(),
                 tree.freezeLayers(),
-                log.captureLog(exportedIndex, isVolumeFull),
+                log.captureLog(exportedIndex, shortage),
                 !holeCheck.isPending(),
                 history,
                 staging.getStagedCopy());
@@ -439,6 +439,7 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
             }
         }
         log.completeCheckpoint(result.capture().log(), image.log());
+        log.recordRetainedBytes();
         changes.completeCheckpoint(image.changeHistory());
         durableAppliedIndex = image.appliedIndex();
         encodedImage = result.encodedImage();

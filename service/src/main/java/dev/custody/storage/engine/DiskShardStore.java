@@ -69,13 +69,17 @@ public final class DiskShardStore implements ShardStore {
     /** Opens a store whose disk also serves the other stores of {@code activity}. */
     static DiskShardStore open(EventLoop loop, Volume volume, StorageOptions options, WriteActivity activity) {
         Manifest manifest = Manifest.readOrCreate(volume, loop.getRandom());
-        DiskShardStore store = new DiskShardStore(StorageContext.create(loop, volume, options), manifest, activity);
+        DiskShardStore store = new DiskShardStore(
+                StorageContext.create(loop, volume, options, activity.getSpaceLedger()), manifest, activity);
         Manifest replayedManifest = store.replayLog(manifest);
         if (replayedManifest == null) {
             return store.finishRecovery(manifest);
         }
         replayedManifest.writeDurably(volume);
-        return new DiskShardStore(StorageContext.create(loop, volume, options), replayedManifest, activity)
+        return new DiskShardStore(
+                        StorageContext.create(loop, volume, options, activity.getSpaceLedger()),
+                        replayedManifest,
+                        activity)
                 .finishRecovery(replayedManifest);
     }
 
@@ -146,7 +150,7 @@ public final class DiskShardStore implements ShardStore {
 
     @Override
     public long getAvailableBytes() {
-        return services.checkpointer().getAvailableBytes();
+        return services.checkpointer().getObtainableBytes();
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class GarbageFiles {
 
     private final EventLoop loop;
     private final Volume volume;
+    private final SpaceMonitor space;
     private final List<String> addedNames = new ArrayList<>();
     private Policy policy = Policy.DELETE_AT_ONCE;
     private boolean running;
@@ -37,7 +38,8 @@ public final class GarbageFiles {
     /** One background step at a time uses this; the event loop does so only between steps. */
     private final Queue<String> remainingNames = new ArrayDeque<>();
 
-    GarbageFiles(EventLoop loop, Volume volume) {
+    GarbageFiles(EventLoop loop, Volume volume, SpaceMonitor space) {
+        this.space = space;
         this.loop = loop;
         this.volume = volume;
     }
@@ -90,6 +92,7 @@ public final class GarbageFiles {
             } else {
                 volume.deleteFile(remainingNames.remove());
             }
+            space.recordDeletion(name);
             budgetBytes -= Math.max(sizeBytes, MIN_COST_BYTES);
         }
     }

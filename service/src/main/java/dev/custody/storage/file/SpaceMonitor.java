@@ -1,8 +1,13 @@
 package dev.custody.storage.file;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.model.Shards;
 import dev.custody.runtime.EventLoop;
+import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.StorageOptions;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Divides a volume's free space between new block data and the checkpoints that must follow it. Its answers come from the last measurement, and start the next one in the background, because {@code statvfs} can wait for the disk. */
 public final class SpaceMonitor {
@@ -15,18 +20,25 @@ public final class SpaceMonitor {
     /** Rewrites may use half of the reserve, so they keep room to fold what the extension holds. */
     private static final int RESERVE_TO_EXTENSION_RATIO = 4;
 
-    private record Measurement(long freeBytes, long reservedBytes) {}
+    /** Recovery points and peer branches give way below one reserve, so the retained log goes well before them. */
+    private static final int LOG_RETENTION_RESERVE_COUNT = 2;
+
+    private record Measurement(long freeBytes, long reservedBytes, long retainedLogBytes) {}
 
     private final EventLoop loop;
     private final Volume volume;
     private final StorageOptions options;
+    private final SpaceLedger ledger;
+    private final Map<String, Long> retainedBytesByFile = new ConcurrentHashMap<>();
 
     private long nextMeasurementMillis = Long.MIN_VALUE;
     private long freeBytes;
     private long reservedBytes;
+    private long retainedLogBytes;
 
     /** Blocks for the first measurement. */
-    SpaceMonitor(EventLoop loop, Volume volume, StorageOptions options) {
+    SpaceMonitor(EventLoop loop, Volume volume, StorageOptions options, SpaceLedger ledger) {
+        this.ledger = ledger;
         this.loop = loop;
         this.volume = volume;
         this.options = options;
@@ -47,6 +59,29 @@ public final class SpaceMonitor {
     public long getAvailableBytes(long logBytes) {
         measureIfDue();
         return Math.max(0, freeBytes - reservedBytes - estimateCheckpointBytes(logBytes));
+    }
+
+    /** Like {@link #getAvailableBytes}, plus the retained log, which is discarded long before that is 0. */
+    public long getObtainableBytes(long logBytes) {
+        long availableBytes = getAvailableBytes(logBytes);
+        return availableBytes == 0 ? 0 : availableBytes + retainedLogBytes;
+    }
+
+    /** Returns whether writers, resyncs or rebuilds may soon need the space of the log that is retained for other replicas. */
+    public boolean needsRetainedLogSpace(long logBytes) {
+        long claimedBytes = ledger.getReservedBytes(SpaceLedger.Purpose.REBUILD)
+                + ledger.getReservedBytes(SpaceLedger.Purpose.RESYNC);
+        return getAvailableBytes(logBytes) - claimedBytes <= LOG_RETENTION_RESERVE_COUNT * reservedBytes;
+    }
+
+    /** Counts {@code byteCount} of the file as retained log, until {@link #recordDeletion}. */
+    public void recordRetainedLog(String fileName, long byteCount) {
+        ledger.addRetainedLogBytes(byteCount - requireNonNullElse(retainedBytesByFile.put(fileName, byteCount), 0L));
+    }
+
+    /** May be called from a background thread. */
+    void recordDeletion(String fileName) {
+        ledger.addRetainedLogBytes(-requireNonNullElse(retainedBytesByFile.remove(fileName), 0L));
     }
 
     /** See {@link dev.custody.storage.ShardStore#getExtendedBytes}. */
@@ -95,12 +130,16 @@ public final class SpaceMonitor {
     }
 
     private Measurement measureSpace() {
-        return new Measurement(volume.getFreeBytes(), options.computeReservedBytes(volume.getCapacityBytes()));
+        // In this order, a file that is deleted meanwhile is not missing from both figures.
+        long logBytes = ledger.getRetainedLogBytes();
+        return new Measurement(
+                volume.getFreeBytes(), options.computeReservedBytes(volume.getCapacityBytes()), logBytes);
     }
 
     private void recordMeasurement(Measurement space) {
         freeBytes = space.freeBytes();
         reservedBytes = space.reservedBytes();
+        retainedLogBytes = space.retainedLogBytes();
         nextMeasurementMillis = loop.getMonotonicMillis() + MEASUREMENT_INTERVAL_MILLIS;
     }
 }

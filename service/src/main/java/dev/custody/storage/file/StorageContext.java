@@ -2,6 +2,7 @@ package dev.custody.storage.file;
 
 import dev.custody.runtime.EventLoop;
 import dev.custody.storage.CacheMissException;
+import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.StorageOptions;
 import java.nio.ByteBuffer;
 
@@ -25,15 +26,16 @@ public record StorageContext(
         boolean skipsDamage) {
     private static final long UNCACHED_INDEX_BYTES = 4 << 20;
 
-    public static StorageContext create(EventLoop loop, Volume volume, StorageOptions options) {
+    public static StorageContext create(EventLoop loop, Volume volume, StorageOptions options, SpaceLedger ledger) {
+        var space = new SpaceMonitor(loop, volume, options, ledger);
         BackgroundReads reads = new BackgroundReads(loop);
         return new StorageContext(
                 loop,
                 volume,
                 options,
-                new SpaceMonitor(loop, volume, options),
+                space,
                 reads,
-                new FileRegistry(volume, reads, new GarbageFiles(loop, volume)),
+                new FileRegistry(volume, reads, new GarbageFiles(loop, volume, space)),
                 new IndexCache(options.computeIndexCacheBytes()),
                 true,
                 true,

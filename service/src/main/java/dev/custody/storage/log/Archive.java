@@ -60,7 +60,12 @@ public record Archive(
     }
 
     long countRecordBytes() {
-        return getBulkRecords().byteCount() + endPosition - RECORDS_POSITION;
+        return getBulkRecords().byteCount() + countOwnBytes();
+    }
+
+    /** Omits the records in bulk files. */
+    public long countOwnBytes() {
+        return (long) endPosition - RECORDS_POSITION;
     }
 
     Stream<String> streamFileNames() {

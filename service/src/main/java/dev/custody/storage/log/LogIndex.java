@@ -94,6 +94,12 @@ public final class LogIndex {
         }
     }
 
+    public List<Archive> listArchivesThrough(long index) {
+        return archives.stream()
+                .takeWhile(archive -> archive.lastIndex() <= index)
+                .toList();
+    }
+
     /** Returns the index up to which entries must be discarded for the archives to fit in {@code maxBytes}. */
     public long findExcessIndex(long maxBytes) {
         long byteCount = 0;

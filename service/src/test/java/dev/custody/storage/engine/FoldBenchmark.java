@@ -8,6 +8,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.Extent;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.storage.SpaceLedger;
 import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.BenchmarkShard.Change;
 import dev.custody.storage.file.FileKind;
@@ -99,8 +100,8 @@ final class FoldBenchmark {
 
     private static void measureScatteredFolds(Path directory) {
         try (var volume = new FileVolume(directory)) {
-            var context =
-                    StorageContext.create(new SimulatedEventLoop(new Scheduler(1)), volume, StorageOptions.DEFAULT);
+            var context = StorageContext.create(
+                    new SimulatedEventLoop(new Scheduler(1)), volume, StorageOptions.DEFAULT, new SpaceLedger());
             Base base = foldScatteredBlocks(context, Base.EMPTY);
             for (boolean isCached : List.of(true, false, true, false, true, false)) {
                 if (!isCached) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
+import dev.custody.storage.SpaceLedger;
+import dev.custody.storage.StorageOptions;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +17,9 @@ class GarbageFilesTest {
 
     private final Scheduler scheduler = new Scheduler(1);
     private final InMemoryVolume volume = new InMemoryVolume();
-    private final GarbageFiles garbage = new GarbageFiles(new SimulatedEventLoop(scheduler), volume);
+    private final SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
+    private final GarbageFiles garbage =
+            new GarbageFiles(loop, volume, new SpaceMonitor(loop, volume, StorageOptions.SMALL, new SpaceLedger()));
 
     @Test
     void truncatesLargeFileInSteps() {
