@@ -24,6 +24,7 @@ public final class EmbeddedMember implements Closeable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration PURGE_INTERVAL = Duration.ofMinutes(10);
     private static final Duration RECOVERY_ORDER_TIMEOUT = Duration.ofMinutes(1);
     private static final int RETAINED_SNAPSHOT_COUNT = 3;
@@ -56,7 +57,11 @@ public final class EmbeddedMember implements Closeable {
     private final Consumer<Throwable> fatalHandler;
     private final RecoveryPort recoveryPort;
     private final Thread thread;
-    private volatile History storedHistory;
+    private volatile History storedHistory = History.NONE;
+
+    /** The {@link System#nanoTime} at which the database failed to load; null unless it is still in place and unloaded. */
+    private @Nullable Long loadFailureNanos;
+
     private volatile @Nullable GuardedPeer peer;
     private volatile @Nullable RecoveryOrder recoveryOrder;
     private volatile @Nullable String waitReason;
@@ -82,7 +87,7 @@ public final class EmbeddedMember implements Closeable {
         this.regionId = regionId;
         this.fatalHandler = fatalHandler;
         directory = new MemberDirectory(dataDirectory);
-        storedHistory = directory.loadHistory();
+        reloadHistory();
         recoveryPort = new RecoveryPort(new InetSocketAddress(bindHost, localMember.recoveryPort()));
         thread = Thread.ofPlatform().name("zookeeper-member").daemon().unstarted(() -> {
             try {
@@ -149,7 +154,7 @@ public final class EmbeddedMember implements Closeable {
                 server.shutdown();
                 server.join();
             }
-            storedHistory = directory.loadHistory();
+            reloadHistory();
             peer = null;
         }
     }
@@ -162,6 +167,10 @@ public final class EmbeddedMember implements Closeable {
             checkRegion(reports);
             Admission admission = Admission.decideAdmission(ensemble, reports);
             waitReason = admission.findWaitReason();
+            if (loadFailureNanos != null && !(admission instanceof Admission.Wait)) {
+                directory.renameDatabaseDirectory();
+                loadFailureNanos = null;
+            }
             switch (admission) {
                 case Admission.Join _ -> {
                     directory.renameDatabaseDirectory();
@@ -192,9 +201,19 @@ public final class EmbeddedMember implements Closeable {
                     }
                     loggedReason = reason;
                     Thread.sleep(roundCount < 100 ? POLL_INTERVAL : MAX_POLL_INTERVAL);
+                    if (loadFailureNanos != null && System.nanoTime() - loadFailureNanos >= RELOAD_INTERVAL.toNanos()) {
+                        reloadHistory();
+                    }
                 }
             }
         }
+    }
+
+    /** A database that does not load stays in place until the others admit this member, because all may have the same brief fault. */
+    private void reloadHistory() {
+        History history = directory.tryLoadHistory();
+        storedHistory = history == null ? History.NONE : history;
+        loadFailureNanos = history == null ? System.nanoTime() : null;
     }
 
     /** Histories of two regions cannot be compared, and joining would discard the local database. */

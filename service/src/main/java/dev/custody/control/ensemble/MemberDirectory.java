@@ -17,6 +17,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,9 +33,23 @@ record MemberDirectory(Path path) {
 
     /** A database that cannot be loaded is set aside: the other members hold its content. */
     History loadHistory() throws IOException {
+        History history = tryLoadHistory();
+        if (history == null) {
+            renameDatabaseDirectory();
+            return History.NONE;
+        }
+        return history;
+    }
+
+    /** Returns null, and leaves the database in place, if it cannot be loaded. The cause may be an I/O error that ends. */
+    @Nullable
+    History tryLoadHistory() {
         try {
             LoadedDatabase database = loadDatabase();
             long zxid = database.zxid();
+            if (zxid < 0 && hasContent()) {
+                throw new IOException("its files have no usable snapshot");
+            }
             if (zxid < 0) {
                 // Epoch files that have outlived their database would give an empty one their epoch.
                 renameDatabaseDirectory();
@@ -57,10 +72,8 @@ record MemberDirectory(Path path) {
             }
             return new History(epoch, zxid, database.recoveryIds(), syncedZxid > zxid, database.nodeNames());
         } catch (IOException | RuntimeException exception) {
-            LOG.error(
-                    "the ZooKeeper database in {} is damaged, and will be copied from another member", path, exception);
-            renameDatabaseDirectory();
-            return History.NONE;
+            LOG.error("the ZooKeeper database in {} is damaged or unreadable, and counts as empty", path, exception);
+            return null;
         }
     }
 
@@ -83,15 +96,18 @@ record MemberDirectory(Path path) {
     /** Leaves the member without a database. The last one that had content stays in {@code previous}. */
     void renameDatabaseDirectory() throws IOException {
         Path previous = path.resolve("previous");
-        boolean hasContent = listFiles(getDatabasePath())
-                .anyMatch(file ->
-                        !file.toString().endsWith("Epoch") && !file.endsWith(ChecksummedValue.SYNCED_ZXID_FILENAME));
-        if (hasContent) {
+        if (hasContent()) {
             deleteDirectory(previous);
             Files.move(getDatabasePath(), previous);
         } else {
             deleteDirectory(getDatabasePath());
         }
+    }
+
+    private boolean hasContent() throws IOException {
+        return listFiles(getDatabasePath())
+                .anyMatch(file ->
+                        !file.toString().endsWith("Epoch") && !file.endsWith(ChecksummedValue.SYNCED_ZXID_FILENAME));
     }
 
     private LoadedDatabase loadDatabase() throws IOException {

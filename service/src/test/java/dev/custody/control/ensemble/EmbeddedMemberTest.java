@@ -55,6 +55,30 @@ class EmbeddedMemberTest extends EnsembleFixture {
         assertAllMembersHold("first", "second");
     }
 
+    /** A directory in place of an epoch file fails every read, as a disk's brief outage does. */
+    @Test
+    void resumesAfterEveryMemberFailedToLoadItsDatabase() throws Exception {
+        List<Path> epochFiles = Stream.of("a", "b", "c")
+                .map(name -> ensemble.getDirectory(name).resolve("version-2/acceptedEpoch"))
+                .toList();
+        for (Path file : epochFiles) {
+            Files.move(file, file.resolveSibling("intact"));
+            Files.createDirectory(file);
+        }
+        List.of("a", "b", "c").forEach(name -> ensemble.setRegionId(name, new UUID(1, 1)));
+        ensemble.startMembers("a", "b", "c");
+        assertNotServing("a", "b", "c");
+        ensemble.stopMembers("a");
+
+        for (Path file : epochFiles) {
+            Files.delete(file);
+            Files.move(file.resolveSibling("intact"), file);
+        }
+        ensemble.startMembers("a");
+
+        assertAllMembersHold("first", "second");
+    }
+
     @ParameterizedTest
     @EnumSource
     void joinsRunningQuorumAndThenCountsInElections(Fault fault) throws Exception {
