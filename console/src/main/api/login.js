@@ -3,6 +3,7 @@ import { ApiError, sendRequest } from './region-client.js';
 
 const STORAGE_KEY = 'login';
 const RETRY_DELAY_MILLIS = 10_000;
+const MAX_FAILED_POLL_COUNT = 12;
 
 /** @typedef {{token: string, refreshToken: string | null, renewalTimeMillis: number}} Login */
 
@@ -14,10 +15,19 @@ export async function runLogin(showCode) {
   /** @type {Schema<'DeviceLogin'>} */
   const login = await sendRequest('/v1/login', '', {});
   showCode(login);
-  for (let intervalSeconds = login.interval_seconds; ;) {
+  for (let intervalSeconds = login.interval_seconds, failureCount = 0; ;) {
     await new Promise((resolve) => setTimeout(resolve, intervalSeconds * 1000));
     /** @type {Schema<'LoginTokens'>} */
-    const tokens = await sendRequest('/v1/login/token', '', { device_code: login.device_code });
+    let tokens;
+    try {
+      tokens = await sendRequest('/v1/login/token', '', { device_code: login.device_code });
+      failureCount = 0;
+    } catch (error) {
+      if (error instanceof ApiError && error.code === 'unavailable' && ++failureCount < MAX_FAILED_POLL_COUNT) {
+        continue;
+      }
+      throw error;
+    }
     if (tokens.token !== null) {
       return storeTokens(tokens);
     }
@@ -43,7 +53,14 @@ export function removeLogin() {
 async function renewLogin(login, url) {
   const tokenUrl = new URL('/v1/login/token', new URL(url, location.href)).href;
   try {
-    storeTokens(await sendRequest(tokenUrl, '', { refresh_token: login.refreshToken }));
+    /** @type {Schema<'LoginTokens'>} */
+    const tokens = await sendRequest(tokenUrl, '', { refresh_token: login.refreshToken });
+    if (tokens.token === null) {
+      const refreshToken = tokens.refresh_token ?? login.refreshToken;
+      writeLogin({ ...login, refreshToken, renewalTimeMillis: Date.now() + RETRY_DELAY_MILLIS });
+    } else {
+      storeTokens(tokens);
+    }
   } catch (error) {
     // After a network error, the next request tries its own node.
     if (error instanceof ApiError) {

@@ -239,7 +239,7 @@ public final class ApiServer implements AutoCloseable {
     static ApiError.Code classifyError(Exception exception) {
         return switch (exception) {
             case ApiException failure -> failure.getCode();
-            case LoginException _ -> ApiError.Code.UNAUTHORIZED;
+            case LoginException failure -> failure.isOutage() ? ApiError.Code.UNAVAILABLE : ApiError.Code.UNAUTHORIZED;
             case RequestIdConflictException _ -> ApiError.Code.REQUEST_ID_CONFLICT;
             case RegionException failure ->
                 switch (failure.getKind()) {

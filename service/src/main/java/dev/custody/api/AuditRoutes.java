@@ -4,13 +4,14 @@ import dev.custody.api.model.AuditPage;
 import dev.custody.control.AuditTrail;
 import dev.custody.control.Region;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.SpecDifference;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reading the audit trail. */
 record AuditRoutes(Region region, AuditTrail trail) {
-    private static final List<String> ASYNCHRONOUS_ACTIONS = List.of("submit_job", "cancel_job");
+    private static final List<String> ASYNCHRONOUS_ACTIONS = List.of("submit_job", "cancel_job", "rebuild_replicas");
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 10_000;
 
@@ -37,14 +38,17 @@ record AuditRoutes(Region region, AuditTrail trail) {
                         call.getInteger("limit", DEFAULT_LIMIT, MAX_LIMIT));
         return new AuditPage(
                 region.getName(),
-                page.events().stream().map(AuditRoutes::describeEvent).toList(),
+                page.events().stream()
+                        .map(event ->
+                                describeEvent(event).withDetail(SpecDifference.hideParameterValues(event.detail())))
+                        .toList(),
                 page.nextCursor());
     }
 
-    /** A request that only instructs a job has not changed a group. The groups' own events have the results. */
+    /** A request that only instructs a job or a rebuild has not changed a group. The groups' own events have the results. */
     private static AuditEvent describeEvent(AuditEvent event) {
         return ASYNCHRONOUS_ACTIONS.contains(event.action()) && event.outcome().equals(AuditEvent.DONE)
-                ? event.withOutcome("accepted")
+                ? event.withOutcome(AuditEvent.ACCEPTED)
                 : event;
     }
 

@@ -30,6 +30,9 @@ record BodySummary(@Nullable String requestId, boolean dryRun, String text) {
                 }
                 if (token.isScalarValue() && parser.getParsingContext().getNestingDepth() == 1) {
                     requestId = "request_id".equals(name) ? parser.getValueAsString() : requestId;
+                    if ("dry_run".equals(name) && !token.isBoolean()) {
+                        throw ApiException.createInvalidRequest("request body at /dry_run: expected true or false");
+                    }
                     dryRun |= "dry_run".equals(name) && token == JsonToken.VALUE_TRUE;
                 }
                 if (text.getBuffer().length() <= maxTextLength) {

@@ -3,13 +3,14 @@ package dev.custody.api;
 import dev.custody.api.model.ApiError;
 import dev.custody.control.Region;
 import dev.custody.control.jobs.JobDefinition;
-import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.security.GroupPatterns;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The groups that the token of the current thread's request allows. Lists omit the others, and naming one is forbidden. */
@@ -33,13 +34,17 @@ final class CallerScope {
         });
     }
 
+    /** For a check that must read other teams' groups. Its result must not reach the caller. */
+    static <T> T readAllGroups(Supplier<T> read) {
+        return ScopedValue.where(GROUPS, GroupPatterns.ALL).call(read::get);
+    }
+
     static GroupPatterns getGroups() {
         return GROUPS.orElse(GroupPatterns.ALL);
     }
 
-    /** A drill belongs to its group. */
     static boolean allowsGroup(String groupName) {
-        return getGroups().allowsGroup(Names.removeDrillSuffix(groupName));
+        return getGroups().allowsGroup(groupName);
     }
 
     static void checkGroup(@Nullable String groupName) {
@@ -48,14 +53,30 @@ final class CallerScope {
         }
     }
 
-    static boolean allowsJob(JobDefinition job) {
-        String newGroup = job.parameters().target().newGroup();
-        return (newGroup == null || allowsGroup(newGroup))
-                && job.groups().stream().allMatch(group -> allowsGroup(group.name()));
+    /** A job without groups belongs to its submitter. */
+    static boolean allowsJob(JobDefinition job, String callerName) {
+        return allowsGroupsOf(job)
+                && (!job.groups().isEmpty()
+                        || getGroups().allowsAllGroups()
+                        || job.operator().equals(callerName));
+    }
+
+    static boolean allowsGroupsOf(JobDefinition job) {
+        return streamGroupNames(job).allMatch(CallerScope::allowsGroup);
+    }
+
+    static boolean allowsAnyGroupOf(JobDefinition job) {
+        return streamGroupNames(job).anyMatch(CallerScope::allowsGroup);
+    }
+
+    private static Stream<String> streamGroupNames(JobDefinition job) {
+        return Stream.concat(
+                job.groups().stream().map(JobDefinition.Group::name),
+                Stream.ofNullable(job.parameters().target().newGroup()));
     }
 
     static void checkJob(JobDefinition job) {
-        if (!allowsJob(job)) {
+        if (!allowsGroupsOf(job)) {
             throw createError(getGroups(), "job \"%s\" has others".formatted(job.requestId()));
         }
     }

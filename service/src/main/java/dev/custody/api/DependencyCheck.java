@@ -2,6 +2,7 @@ package dev.custody.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.control.Region;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -34,7 +35,7 @@ record DependencyCheck(Region region, GroupCalls calls) {
         while (!names.isEmpty()) {
             names = names.stream()
                     .flatMap(name -> dependencies.getOrDefault(name, List.of()).stream())
-                    .filter(name -> isVisible(name) && region.findPlacement(name) != null && visitedNames.add(name))
+                    .filter(name -> region.findPlacement(name) != null && visitedNames.add(name))
                     .toList();
             dependencies.putAll(readDependencies(names));
         }
@@ -47,20 +48,29 @@ record DependencyCheck(Region region, GroupCalls calls) {
                 }
             }
         }
-        var graph = new DependencyGraph(dependencies);
-        var _ = ApiException.validateInput(() -> {
-            graph.checkChains();
-            return graph;
-        });
+        try {
+            new DependencyGraph(dependencies).checkChains();
+        } catch (IllegalArgumentException exception) {
+            throw ApiException.createInvalidRequest(
+                    dependencies.keySet().stream().allMatch(DependencyCheck::isVisible)
+                            ? String.valueOf(exception.getMessage())
+                            : "start_after: together with groups that the token does not allow, the groups form a cycle or a chain of more than %d"
+                                    .formatted(DependencyGraph.MAX_CHAIN_LENGTH));
+        }
     }
 
     /** Omits deleted groups. */
     private Map<String, List<String>> readDependencies(Collection<String> names) {
-        Map<String, GroupReply.Status> statuses =
-                calls.callGroups(names, _ -> new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT);
+        Map<String, GroupReply.Status> statuses = CallerScope.readAllGroups(
+                () -> calls.callGroups(names, _ -> new GroupRequest.GetQuickStatus(), GroupCalls.COMMAND_TIMEOUT));
         Map<String, List<String>> dependencies = new HashMap<>();
         for (String name : names) {
             var group = new GroupFinder.FoundGroup(requireNonNull(region.findPlacement(name)), statuses.get(name));
+            if (!group.isAbsent() && group.status() == null && !isVisible(name)) {
+                throw new ApiException(
+                        ApiError.Code.UNAVAILABLE,
+                        "the primary of a group in the start_after chain did not answer; check `custody node list`");
+            }
             if (!group.isAbsent()) {
                 dependencies.put(name, group.requireStatus().startAfter());
             }

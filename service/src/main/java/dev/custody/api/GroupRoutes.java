@@ -13,6 +13,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.SpecDifference;
 import dev.custody.security.Role;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -108,7 +109,12 @@ final class GroupRoutes {
 
     private static GroupHistory.Event describeEvent(GroupReply.HistoryEvent event, String detail) {
         return new GroupHistory.Event(
-                event.action(), event.epoch(), event.timeMillis(), event.requestId(), event.operator(), detail);
+                event.action(),
+                event.epoch(),
+                event.timeMillis(),
+                event.requestId(),
+                event.operator(),
+                SpecDifference.hideParameterValues(detail));
     }
 
     private GroupDiff diffGroup(String groupName) {

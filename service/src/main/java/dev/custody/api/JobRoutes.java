@@ -53,6 +53,7 @@ final class JobRoutes {
     private final GroupFinder finder;
     private final BackupFinder backups;
     private final JobStore store;
+    private final JobKeys keys;
     private final JobSubmitter submitter;
     private final JobDryRun dryRun;
     private final ResyncTransfers transfers;
@@ -75,6 +76,7 @@ final class JobRoutes {
         this.store = store;
         this.calls = calls;
         backups = new BackupFinder(region, finder, calls);
+        keys = new JobKeys(region, store);
         submitter = new JobSubmitter(store);
         dryRun = new JobDryRun(calls);
         transfers = new ResyncTransfers(calls, new ProgressCache());
@@ -85,7 +87,7 @@ final class JobRoutes {
                 Route.createChange(JOBS_PATH, "submit_job", this::submitJob),
                 Route.createGet(
                         "/v1/jobs",
-                        call -> listJobs((int) call.getInteger("limit", DEFAULT_LIST_LIMIT, MAX_LIST_LIMIT)),
+                        call -> listJobs(call, (int) call.getInteger("limit", DEFAULT_LIST_LIMIT, MAX_LIST_LIMIT)),
                         "limit"),
                 Route.createGet("/v1/jobs/{request_id}", this::showJob, "wait_seconds"),
                 Route.createGet("/v1/jobs/{request_id}/progress", this::showProgress),
@@ -98,10 +100,11 @@ final class JobRoutes {
         JobRequests.checkRequest(request);
         JobRequests.checkHoldEnd(request.action(), request.target(), maxHoldDuration, System.currentTimeMillis());
         if (request.dryRun()) {
+            String key = chooseKey(request, call);
             Job preview = submitter.previewJob(
-                    request.requestId(),
+                    key,
                     JobRequests.deriveParameters(request),
-                    () -> createDefinition(request, call, resolveGroups(request)));
+                    () -> createDefinition(request, key, call, resolveGroups(request)));
             return JobViews.describeJob(region.getName(), dryRun.evaluateJob(preview), true);
         }
         JobSubmitter callSubmitter = createSubmitter(call);
@@ -109,8 +112,8 @@ final class JobRoutes {
         if (takeovers != null) {
             // One scope covers both jobs, because a request is counted once.
             ChangeScope scope = PlanSteps.deriveScope(request);
-            callSubmitter = new JobSubmitter(store, _ -> call.beginChange(scope));
-            var _ = submitter.findMatchingJob(request.requestId(), JobRequests.deriveParameters(request));
+            callSubmitter = new JobSubmitter(store, _ -> call.beginChange(scope), findRetryOperator(call));
+            var _ = submitter.findMatchingJob(chooseKey(request, call), JobRequests.deriveParameters(request));
             storeJob(takeovers, call, callSubmitter);
         }
         Job job = storeJob(request, call, callSubmitter);
@@ -120,23 +123,33 @@ final class JobRoutes {
 
     private Job storeJob(JobRequest request, ApiCall call, JobSubmitter callSubmitter) {
         var submission = new Submission(request, call.getCaller());
+        String key = chooseKey(request, call);
         Job job = callSubmitter.submitJob(
-                request.requestId(),
+                key,
                 JobRequests.deriveParameters(request),
                 request.attempt(),
-                () -> createDefinition(request, call, resolveGroupsOnce(submission)));
+                () -> createDefinition(request, key, call, resolveGroupsOnce(submission)));
         unstoredGroups.invalidate(submission);
         return job;
     }
 
-    private static JobDefinition createDefinition(JobRequest request, ApiCall call, List<JobDefinition.Group> groups) {
+    private String chooseKey(JobRequest request, ApiCall call) {
+        return keys.chooseKey(
+                request.requestId(),
+                JobRequests.deriveParameters(request),
+                call.getCaller().name());
+    }
+
+    private static JobDefinition createDefinition(
+            JobRequest request, String key, ApiCall call, List<JobDefinition.Group> groups) {
         return new JobDefinition(
                 request.requestId(),
                 JobRequests.deriveParameters(request),
                 call.getCaller().name(),
                 System.currentTimeMillis(),
                 groups,
-                request.plan() == null ? null : request.plan().size());
+                request.plan() == null ? null : request.plan().size(),
+                key.equals(request.requestId()) ? null : key);
     }
 
     /** Does not use the cache's loader, which would block other submissions while this one waits for a group. */
@@ -150,11 +163,23 @@ final class JobRoutes {
     }
 
     private JobSubmitter createSubmitter(ApiCall call) {
-        return new JobSubmitter(store, call::beginChange);
+        // Copies of a request must supersede each other under one ID, whatever the job's key is.
+        return new JobSubmitter(
+                store,
+                scope -> call.beginChange(
+                        new ChangeScope(scope.kinds(), scope.supersedingKinds(), scope.names(), call.getRequestId())),
+                findRetryOperator(call));
+    }
+
+    private @Nullable String findRetryOperator(ApiCall call) {
+        RegionPair pair = region.findRegionPair();
+        return pair != null && pair.featureLevel() >= FeatureLevels.SECOND
+                ? call.getCaller().name()
+                : null;
     }
 
     private JobProgress showProgress(ApiCall call) {
-        Job job = getJob(call.getPathParameter("request_id"));
+        Job job = getJob(call);
         JobRequests.checkHasTransfers(job.definition().parameters().action(), "progress");
         return transfers.readProgress(job, System.currentTimeMillis());
     }
@@ -162,14 +187,14 @@ final class JobRoutes {
     private JobProgress setPriority(ApiCall call) {
         JobPriorityRequest request = call.readBody(JobPriorityRequest.class);
         Job job = new ResyncPriorities(calls, createSubmitter(call))
-                .changePriority(getJob(call.getPathParameter("request_id")), request, call.getFlag("dry_run"));
+                .changePriority(getJob(call), request, call.getFlag("dry_run"));
         return transfers.readProgress(job, System.currentTimeMillis());
     }
 
     /** A long poll asks no group, so that an unavailable one does not delay the others' results. */
     private JobView showJob(ApiCall call) {
         Duration timeout = call.getSeconds("wait_seconds", MAX_WAIT_SECONDS);
-        Job job = awaitJob(call.getPathParameter("request_id"), timeout);
+        Job job = awaitJob(call, timeout);
         return JobViews.describeJob(
                 region.getName(),
                 timeout.isZero() ? readReprotection(List.of(job)).getFirst() : job,
@@ -180,11 +205,11 @@ final class JobRoutes {
         call.checkEmptyBody();
         String requestId = call.getPathParameter("request_id");
         JobRequests.checkRequestId(requestId);
-        if (store.findJob(requestId) == null) {
+        if (keys.findJob(requestId, call.getCaller().name()) == null) {
             // A paused node may hold the submission. It is either superseded now, or stored before the next read.
             call.beginChange(ChangeScope.createForJobId(requestId));
         }
-        Job job = createSubmitter(call).cancelJob(getJob(requestId));
+        Job job = createSubmitter(call).cancelJob(getJob(call));
         return JobViews.describeJob(region.getName(), job, false);
     }
 
@@ -271,13 +296,13 @@ final class JobRoutes {
                 : null;
     }
 
-    private Job awaitJob(String requestId, Duration timeout) {
+    private Job awaitJob(ApiCall call, Duration timeout) {
         long startNanos = System.nanoTime();
-        Job job = getJob(requestId);
+        Job job = getJob(call);
         try {
             while (!job.isFinished() && System.nanoTime() - startNanos < timeout.toNanos()) {
                 Thread.sleep(POLL_INTERVAL);
-                job = getJob(requestId);
+                job = getJob(call);
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
@@ -285,9 +310,10 @@ final class JobRoutes {
         return job;
     }
 
-    private Job getJob(String requestId) {
+    private Job getJob(ApiCall call) {
+        String requestId = call.getPathParameter("request_id");
         JobRequests.checkRequestId(requestId);
-        Job job = store.findJob(requestId);
+        Job job = keys.findJob(requestId, call.getCaller().name());
         if (job == null && store.hasExpired(requestId)) {
             throw new ApiException(
                     ApiError.Code.EXPIRED_JOB,
@@ -299,18 +325,19 @@ final class JobRoutes {
                     "region %s has no job with request ID \"%s\"; see `custody job list`"
                             .formatted(region.getName(), requestId));
         }
-        CallerScope.checkJob(job.definition());
+
         return job;
     }
 
-    private JobList listJobs(int limit) {
+    private JobList listJobs(ApiCall call, int limit) {
         List<Job> jobs = store
                 .listNewestJobs(
                         CallerScope.getGroups().allowsAllGroups() ? limit : Math.max(limit, MIN_SEARCHED_JOB_COUNT))
                 .stream()
                 .map(store::findJob)
                 .filter(Objects::nonNull)
-                .filter(job -> CallerScope.allowsJob(job.definition()))
+                .filter(job ->
+                        CallerScope.allowsJob(job.definition(), call.getCaller().name()))
                 .limit(limit)
                 .toList();
         return new JobList(

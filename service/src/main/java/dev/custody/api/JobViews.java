@@ -28,7 +28,7 @@ final class JobViews {
                 .sorted(Comparator.comparing(JobView.Result::group))
                 .toList();
         return new JobView(
-                job.getRequestId(),
+                JobKeys.formatRequestId(job),
                 regionName,
                 definition.parameters().action(),
                 definition.parameters().force(),
@@ -48,7 +48,7 @@ final class JobViews {
     static JobList.Summary summarizeJob(Job job) {
         JobDefinition definition = job.definition();
         return new JobList.Summary(
-                job.getRequestId(),
+                JobKeys.formatRequestId(job),
                 definition.parameters().action(),
                 definition.operator(),
                 definition.submitTimeMillis(),

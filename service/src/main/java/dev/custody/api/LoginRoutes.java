@@ -2,7 +2,6 @@ package dev.custody.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.LoginTokenRequest;
@@ -26,24 +25,24 @@ record LoginRoutes(AccessTokens tokens) {
                 Route.createPublicPost(LoginTokenRequest.PATH, this::serveTokens));
     }
 
-    private void serveTokens(Context context) throws IOException, LoginException {
-        OidcProvider provider = tokens.getProvider();
+    private void serveTokens(Context context) throws LoginException {
         LoginTokenRequest request = readRequest(context);
         String deviceCode = requireNonNullElse(request.deviceCode(), "");
         String refreshToken = requireNonNullElse(request.refreshToken(), "");
         if (deviceCode.isBlank() == refreshToken.isBlank()) {
             throw createBodyError();
         }
+        OidcProvider provider = tokens.getProvider();
         sendSecrets(context, deviceCode.isBlank() ? provider.renewLogin(refreshToken) : provider.pollLogin(deviceCode));
     }
 
     /** The parser's message could quote a secret. */
-    private static LoginTokenRequest readRequest(Context context) throws IOException {
+    private static LoginTokenRequest readRequest(Context context) {
         try {
             byte[] body = context.req().getInputStream().readNBytes(MAX_BODY_BYTES);
             return requireNonNullElse(
                     Json.MAPPER.readValue(body, LoginTokenRequest.class), new LoginTokenRequest(null, null));
-        } catch (JsonProcessingException _) {
+        } catch (IOException _) {
             throw createBodyError();
         }
     }

@@ -2,9 +2,11 @@ package dev.custody.api;
 
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.GroupRecoveryView;
+import dev.custody.api.model.ServerChangeView;
 import dev.custody.control.AuditTrail;
 import dev.custody.control.ChangeRequestCounter;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.HandoverStatus;
 import dev.custody.model.Names;
 import io.javalin.http.Context;
 import java.util.List;
@@ -80,7 +82,21 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
         return outcomes.map(outcome -> outcome.name().toLowerCase(Locale.ROOT))
                 .filter(List.of("refused", "failed")::contains)
                 .findFirst()
-                .orElse(AuditEvent.DONE);
+                .orElse(isUnfinished(response) ? AuditEvent.ACCEPTED : AuditEvent.DONE);
+    }
+
+    private static boolean isUnfinished(@Nullable Object response) {
+        return switch (response) {
+            case ApplyResult apply ->
+                apply.results().stream().anyMatch(result -> result.change() == ApplyResult.Change.STOPPING);
+            case ServerChangeView change -> {
+                HandoverStatus move = change.server().handover();
+                yield move != null
+                        && (move.kind() != HandoverStatus.Kind.EXTERNAL
+                                || move.phase() == HandoverStatus.Phase.PENDING);
+            }
+            case null, default -> false;
+        };
     }
 
     private static String resolveRequestId(Context context, BodySummary body) {

@@ -1,6 +1,5 @@
 package dev.custody.api;
 
-import dev.custody.api.model.Json;
 import dev.custody.security.Role;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
@@ -84,7 +83,7 @@ record Route(
         return context -> {
             Object response = operation.apply(new ApiCall(context));
             context.attribute(RESPONSE_ATTRIBUTE, response);
-            byte[] json = Json.MAPPER.writeValueAsBytes(response);
+            byte[] json = DependencyRedaction.selectMapper().writeValueAsBytes(response);
             // The attribute keeps the records, which take about as much again.
             RequestMemory.reserveOutput(2L * json.length);
             context.contentType(ContentType.APPLICATION_JSON).result(json);

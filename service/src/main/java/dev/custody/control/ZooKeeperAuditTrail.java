@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the audit trail in ZooKeeper, and deletes its oldest events beyond a fixed size. Submitted events are batched,
+ * Keeps the audit trail in ZooKeeper, within the size that {@link AuditRetention} enforces. Submitted events are batched,
  * so a job of thousands of groups costs a few writes on each node. journal/audit-trail.md has the alternatives.
  */
 public final class ZooKeeperAuditTrail implements AuditTrail {
@@ -38,7 +38,7 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
 
     private final AuditSegments segments;
     private final Worker worker;
-    private final long retainedBytes;
+    private final AuditRetention retention;
     private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
     private final Queue<PendingOutcome> pendingOutcomes = new ConcurrentLinkedQueue<>();
 
@@ -56,7 +56,7 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
     private ZooKeeperAuditTrail(AuditSegments segments, Worker worker, long retainedBytes) {
         this.segments = segments;
         this.worker = worker;
-        this.retainedBytes = retainedBytes;
+        retention = new AuditRetention(segments, retainedBytes);
     }
 
     @Override
@@ -112,9 +112,11 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
             pendingOutcomes.remove();
         }
         List<Submission> batch = List.copyOf(submissions);
-        batch.stream()
-                .flatMap(submission -> submission.events().stream())
-                .gather(Gatherers.windowFixed(MAX_SEGMENT_EVENT_COUNT))
+        AuditRetention.splitByActor(batch.stream()
+                        .flatMap(submission -> submission.events().stream())
+                        .toList())
+                .stream()
+                .flatMap(events -> events.stream().gather(Gatherers.windowFixed(MAX_SEGMENT_EVENT_COUNT)))
                 .forEach(this::appendEvents);
         batch.forEach(_ -> submissions.remove().onDurable().run());
     }
@@ -132,21 +134,8 @@ public final class ZooKeeperAuditTrail implements AuditTrail {
     private Segment appendSegment(List<AuditEvent> events) {
         Segment segment = segments.appendSegment(events);
         if (segment.sequence() % PRUNE_INTERVAL_SEGMENTS == 0) {
-            worker.execute(this::pruneSegments);
+            worker.execute(() -> retention.pruneSegments(System.currentTimeMillis()));
         }
         return segment;
-    }
-
-    /** Deletes the oldest first, so that an interrupted run leaves no gap. */
-    private void pruneSegments() {
-        List<Segment> stored = segments.listNewestFirst();
-        long storedBytes = stored.stream().mapToLong(Segment::costBytes).sum();
-        for (Segment segment : stored.reversed()) {
-            if (storedBytes <= retainedBytes) {
-                return;
-            }
-            segments.deleteSegment(segment);
-            storedBytes -= segment.costBytes();
-        }
     }
 }

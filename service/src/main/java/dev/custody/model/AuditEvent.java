@@ -28,12 +28,19 @@ public record AuditEvent(
     /** The request is running, or its node failed before it could record the outcome. */
     public static final String STARTED = "started";
 
+    /** The request has started work that outlasts it. */
+    public static final String ACCEPTED = "accepted";
+
     public static final String DONE = "done";
 
     private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Cs}\\p{Zl}\\p{Zp}]");
 
     public AuditEvent withOutcome(String newOutcome) {
         return new AuditEvent(id, timeMillis, actor, action, requestId, group, newOutcome, detail);
+    }
+
+    public AuditEvent withDetail(String newDetail) {
+        return new AuditEvent(id, timeMillis, actor, action, requestId, group, outcome, newDetail);
     }
 
     /** Makes a user's text fit for {@link #detail}. A text above {@code maxLength} is cut there, and ends with three dots. */

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,15 @@ import org.jspecify.annotations.Nullable;
 /** A key of a group file whose value differs between two specs. A value is null where a spec lacks the key. */
 public record SpecDifference(
         String key, @Nullable String oldValue, @Nullable String newValue) {
+    private static final String HIDDEN = "hidden";
+
+    /** A truncated text lacks the closing quote. */
+    private static final String QUOTED_VALUE = "\"(?:[^\"\\\\]++|\\\\.)*+\"?";
+
+    private static final Pattern PARAMETER_TEXT =
+            Pattern.compile("(servers\\[[\\w.-]++]\\.parameters\\.[^:\"]++: )((?:unset|%1$s)(?: -> (?:unset|%1$s))?)"
+                    .formatted(QUOTED_VALUE));
+
     /** The result is empty exactly if the specs are equal. The group's own keys come first. */
     public static List<SpecDifference> compareSpecs(@Nullable GroupSpec oldSpec, GroupSpec newSpec) {
         Map<String, String> oldValues = flattenSpec(oldSpec);
@@ -25,6 +36,22 @@ public record SpecDifference(
                         .thenComparing(key -> key.startsWith("labels")))
                 .map(key -> new SpecDifference(key, oldValues.get(key), newValues.get(key)))
                 .toList();
+    }
+
+    /** Like {@link #formatText}, without a parameter's values, which may be passwords. */
+    public String formatAuditText() {
+        return key.startsWith("servers[") && key.contains("].parameters.")
+                ? "%s: %s -> %s"
+                        .formatted(key, oldValue == null ? "unset" : HIDDEN, newValue == null ? "unset" : HIDDEN)
+                : formatText();
+    }
+
+    /** Removes parameters' values from the {@link #formatText} of several differences, as releases up to 0.4.0 stored it. */
+    public static String hideParameterValues(String detail) {
+        return PARAMETER_TEXT
+                .matcher(detail)
+                .replaceAll(match ->
+                        Matcher.quoteReplacement(match.group(1) + match.group(2).replaceAll(QUOTED_VALUE, HIDDEN)));
     }
 
     public String formatText() {

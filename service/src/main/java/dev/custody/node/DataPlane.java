@@ -1,5 +1,7 @@
 package dev.custody.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.control.ReplicaStatusCollector;
 import dev.custody.control.Worker;
 import dev.custody.control.ZooKeeperRegion;
@@ -31,8 +33,10 @@ import dev.custody.replication.ReplicaManager;
 import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.ShardLoops;
 import dev.custody.runtime.flow.IntakeCredit;
+import dev.custody.security.ChannelSecurity;
 import dev.custody.security.NbdUrls;
 import dev.custody.security.NodeTls;
+import dev.custody.security.ServerCredentials;
 import dev.custody.servers.ShardSupervisor;
 import dev.custody.servers.process.ProcessCommands;
 import dev.custody.servers.process.ProcessDriver;
@@ -72,6 +76,7 @@ final class DataPlane implements GroupClient, AttachmentLister, ReplicaStatusCol
     private final List<CompletableFuture<ShardStore>> stores;
     private final IntakeCredit intake = new IntakeCredit();
     private final LinkCoordinator linkCoordinator;
+    private final ChannelSecurity nbdSecurity;
     private final ProcessDriver serverDriver;
     private final ProcessCommands hostCommands;
     private final ShardInstruments instruments = new ShardInstruments();
@@ -123,6 +128,10 @@ final class DataPlane implements GroupClient, AttachmentLister, ReplicaStatusCol
                 instruments.meterLinkChannels(security.createChannelSecurity(NodeTls::createLinkSecurity)));
         regionTransport.start(getBindAddress(configuration.nodePort()));
         linkTransport.start(getBindAddress(configuration.linkPort()));
+        ServerCredentials serverCredentials = security.tls() == null
+                ? null
+                : ServerCredentials.open(directory.getPath().resolve("server-tls"), configuration.name());
+        nbdSecurity = security.createChannelSecurity(tls -> tls.createNbdSecurity(requireNonNull(serverCredentials)));
         serverDriver = ProcessDriver.open(
                 directory.getPath(),
                 configuration.region(),
@@ -130,6 +139,7 @@ final class DataPlane implements GroupClient, AttachmentLister, ReplicaStatusCol
                                 configuration.formatAdvertisedAddress(configuration.nbdPort()),
                                 configuration.tlsDirectory())
                         .toString(),
+                serverCredentials,
                 () -> settings.get().drivers());
         hostCommands = new ProcessCommands(
                 directory.getPath(),
@@ -172,10 +182,7 @@ final class DataPlane implements GroupClient, AttachmentLister, ReplicaStatusCol
                     stores.get(index).join()::getAvailableBytes));
         }
         var nbdServer = new NbdServer(
-                loops,
-                shards.stream().map(StartedShard::gateway).toList(),
-                spillDirectories,
-                security.createChannelSecurity(NodeTls::createNbdSecurity));
+                loops, shards.stream().map(StartedShard::gateway).toList(), spillDirectories, nbdSecurity);
         nbdServer.start(getBindAddress(configuration.nbdPort()));
         serverDriver.bindGatewaySocket(nbdServer::listenOnUnixSocket);
     }

@@ -34,7 +34,7 @@ public final class AccessTokens {
         }
         if (provider == null || !provider.getSettings().equals(settings)) {
             try {
-                provider = new OidcProvider(settings);
+                provider = new OidcProvider(settings, provider);
             } catch (InvalidFileException exception) {
                 throw new LoginException("oidc.ca_file is invalid: " + exception.getMessage());
             }

@@ -25,7 +25,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
  */
 public record CredentialDirectory(Path path) {
     /** One certificate and its key. */
-    private record Holder(Path directory, Kind kind) {
+    record Holder(Path directory, Kind kind) {
         CertifiedKey readFiles() {
             return CertifiedKey.readFiles(directory, kind);
         }
@@ -75,7 +75,7 @@ public record CredentialDirectory(Path path) {
         }
         for (CredentialRequest request : requests) {
             switch (request) {
-                case CredentialRequest.Node node -> paths.add(issueNodeCertificates(node, expiry));
+                case CredentialRequest.Node node -> paths.add(issueNodeCertificate(node, expiry));
                 case CredentialRequest.Witness(String host) -> {
                     issueCertificate(
                             new Holder(getWitnessDirectory(), Kind.SERVER),
@@ -151,17 +151,13 @@ public record CredentialDirectory(Path path) {
         return paths;
     }
 
-    /** The node's client certificate is for its managed servers, which may belong to any group. */
-    private Path issueNodeCertificates(CredentialRequest.Node node, Instant expiry) throws IOException {
+    private Path issueNodeCertificate(CredentialRequest.Node node, Instant expiry) throws IOException {
         Path directory = getNodeDirectory(node.region(), node.name());
         issueCertificate(
                 new Holder(directory, Kind.SERVER),
                 Profile.createProfile(node.name(), CertificateGrants.createForNode(node.region()), node.hosts()),
                 expiry);
-        issueCertificate(
-                new Holder(directory, Kind.CLIENT),
-                Profile.createProfile("servers on " + node.name(), CertificateGrants.ALL_GROUPS, List.of()),
-                expiry);
+
         return directory;
     }
 
@@ -219,7 +215,7 @@ public record CredentialDirectory(Path path) {
         return path.resolve("ca");
     }
 
-    private static void writePem(Path file, List<?> objects) throws IOException {
+    static void writePem(Path file, List<?> objects) throws IOException {
         StringWriter text = new StringWriter();
         try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
             for (Object object : objects) {

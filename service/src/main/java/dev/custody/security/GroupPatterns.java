@@ -31,7 +31,12 @@ public record GroupPatterns(@JsonValue List<String> patterns) {
         return patterns.contains("*");
     }
 
+    /** A drill belongs to its group. Its own name allows only the drill. */
     public boolean allowsGroup(String groupName) {
+        return patterns.contains(groupName) || matchesName(Names.removeDrillSuffix(groupName));
+    }
+
+    private boolean matchesName(String groupName) {
         return patterns.stream()
                 .anyMatch(pattern -> pattern.endsWith("*")
                         ? groupName.regionMatches(0, pattern, 0, pattern.length() - 1)

@@ -26,15 +26,16 @@ public final class NodeTls {
     private record Content(List<X509Certificate> authorities, CertifiedKey identity) {}
 
     private record Contexts(
+            Content content,
             Instant expiry,
             SSLContext sockets,
             SSLContext witness,
             ChannelTls.Contexts region,
-            ChannelTls.Contexts link,
-            ChannelTls.Contexts nbd) {}
+            ChannelTls.Contexts link) {}
 
     private final Path directory;
     private final String region;
+    private final FileReloader reloader;
     private final Supplier<Contexts> contexts;
     private volatile @Nullable String peerRegion;
 
@@ -42,6 +43,7 @@ public final class NodeTls {
     public NodeTls(Path directory, String region, FileReloader reloader) {
         this.directory = directory;
         this.region = region;
+        this.reloader = reloader;
         contexts = reloader.watchFiles(directory, this::readContent, this::buildContexts);
     }
 
@@ -70,9 +72,27 @@ public final class NodeTls {
                 "link_port", KeyUsageLimit.MAX_NODE_BYTES, () -> contexts.get().link());
     }
 
-    public ChannelSecurity createNbdSecurity() {
+    /** Also accepts the certificates of {@code servers}, and keeps their trusted CAs equal to the node's. */
+    public ChannelSecurity createNbdSecurity(ServerCredentials servers) {
         // Not every client can reconnect.
-        return new ChannelTls("nbd_port", Long.MAX_VALUE, () -> contexts.get().nbd());
+        return new ChannelTls(
+                "nbd_port",
+                Long.MAX_VALUE,
+                reloader.watchFiles(
+                        directory.resolve(SslContexts.AUTHORITIES_FILE_NAME),
+                        () -> contexts.get().content(),
+                        content -> buildNbdContexts(content, servers)));
+    }
+
+    private ChannelTls.Contexts buildNbdContexts(Content content, ServerCredentials servers) {
+        X509TrustManager validator = SslContexts.createChainValidator(servers.updateAuthorities(content.authorities()));
+        try {
+            return ChannelTls.Contexts.buildContexts(
+                    content.identity(), new PeerTrustManager(validator, PeerRule.NBD_CLIENT));
+        } catch (SSLException exception) {
+            throw new InvalidFileException(
+                    "%s: not usable for nbd_port: %s".formatted(directory, exception.getMessage()), exception);
+        }
     }
 
     /** Presents the node's certificate on {@code socket}, which is connected, and accepts only the witness's. */
@@ -97,12 +117,12 @@ public final class NodeTls {
             SSLContext sockets = SslContexts.createContext(identity, regionTrust);
             sockets.getServerSessionContext().setSessionTimeout(JDK_SESSION_TIMEOUT_SECONDS);
             return new Contexts(
+                    content,
                     findExpiry(identity),
                     sockets,
                     SslContexts.createContext(identity, new PeerTrustManager(validator, PeerRule.WITNESS)),
                     ChannelTls.Contexts.buildContexts(identity, regionTrust),
-                    ChannelTls.Contexts.buildContexts(identity, linkTrust),
-                    ChannelTls.Contexts.buildContexts(identity, new PeerTrustManager(validator, PeerRule.NBD_CLIENT)));
+                    ChannelTls.Contexts.buildContexts(identity, linkTrust));
         } catch (CertificateException | SSLException | IllegalArgumentException exception) {
             throw new InvalidFileException(
                     "%s: not a valid certificate for a node of region %s under the CAs in %s (it expires at %s): %s"

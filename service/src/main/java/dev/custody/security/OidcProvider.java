@@ -3,17 +3,15 @@ package dev.custody.security;
 import static java.util.Objects.requireNonNullElse;
 
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
-import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimNames;
+import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.ErrorObject;
 import com.nimbusds.oauth2.sdk.GeneralException;
+import com.nimbusds.oauth2.sdk.OAuth2Error;
 import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
 import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
@@ -24,7 +22,7 @@ import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationResponse;
 import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationSuccessResponse;
 import com.nimbusds.oauth2.sdk.device.DeviceCode;
 import com.nimbusds.oauth2.sdk.device.DeviceCodeGrant;
-import com.nimbusds.oauth2.sdk.http.HTTPRequest;
+import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.oauth2.sdk.token.RefreshToken;
@@ -36,12 +34,12 @@ import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import dev.custody.model.DeviceLogin;
 import dev.custody.model.LoginTokens;
 import java.io.IOException;
+import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.concurrent.Semaphore;
-import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLSocketFactory;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,15 +47,12 @@ import org.jspecify.annotations.Nullable;
  * that the CLI and the console share one implementation and need no redirect URL. It stores no session. Thread-safe.
  */
 public final class OidcProvider {
-    private static final int TIMEOUT_MILLIS = 3_000;
-
-    /** Requests without a token cause these calls, so their number is limited. */
+    /** Requests without a token cause these calls, so the number of each kind is limited. */
     private static final int MAX_CONCURRENT_CALL_COUNT = 8;
 
-    private static final long KEY_OUTAGE_TOLERANCE_MILLIS = Duration.ofDays(1).toMillis();
+    private static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(3);
+    private static final int TOO_MANY_REQUESTS_STATUS = 429;
     private static final int SLOW_DOWN_SECONDS = 5;
-
-    private record Discovery(OIDCProviderMetadata metadata, IDTokenValidator validator) {}
 
     private interface ProviderCall<T> {
         T runCall() throws IOException, GeneralException;
@@ -65,16 +60,21 @@ public final class OidcProvider {
 
     private final OidcSettings settings;
     private final ClientID clientId;
-    private final SSLSocketFactory sockets;
-    private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALL_COUNT);
-    private volatile @Nullable Discovery discovery;
+    private final OidcConnection connection;
 
-    OidcProvider(OidcSettings settings) {
+    /** The queues are fair, so a flood delays a user's call and does not displace it. */
+    private final Semaphore startPermits = new Semaphore(MAX_CONCURRENT_CALL_COUNT, true);
+
+    private final Semaphore pollPermits = new Semaphore(MAX_CONCURRENT_CALL_COUNT, true);
+    private final Semaphore renewalPermits = new Semaphore(MAX_CONCURRENT_CALL_COUNT, true);
+
+    /** Keeps the keys that {@code previous} has read from the same provider, which may be down now. */
+    OidcProvider(OidcSettings settings, @Nullable OidcProvider previous) {
         this.settings = settings;
         clientId = new ClientID(settings.clientId());
-        sockets = settings.caFile() == null
-                ? HttpsURLConnection.getDefaultSSLSocketFactory()
-                : SslContexts.createForHttpsClient(settings.caFile()).getSocketFactory();
+        connection = previous != null && previous.connection.matchesSettings(settings)
+                ? previous.connection
+                : new OidcConnection(settings);
     }
 
     OidcSettings getSettings() {
@@ -86,11 +86,13 @@ public final class OidcProvider {
     }
 
     public DeviceLogin startLogin() throws LoginException {
-        OIDCProviderMetadata metadata = discoverProvider().metadata();
+        OIDCProviderMetadata metadata = connection.discoverProvider().metadata();
         var scope = new Scope("openid");
         settings.listScopes().forEach(scope::add);
-        DeviceAuthorizationResponse response =
-                callProvider(() -> DeviceAuthorizationResponse.parse(configureRequest(new DeviceAuthorizationRequest(
+        DeviceAuthorizationResponse response = callProvider(
+                startPermits,
+                () -> DeviceAuthorizationResponse.parse(connection
+                        .configureRequest(new DeviceAuthorizationRequest(
                                         OidcSettings.checkProviderUrl(metadata.getDeviceAuthorizationEndpointURI()),
                                         clientId,
                                         scope)
@@ -118,9 +120,11 @@ public final class OidcProvider {
 
     /** {@code refreshToken} stays valid unless the provider replaces it. */
     private LoginTokens requestTokens(AuthorizationGrant grant, @Nullable String refreshToken) throws LoginException {
-        OIDCProviderMetadata metadata = discoverProvider().metadata();
-        TokenResponse response =
-                callProvider(() -> OIDCTokenResponseParser.parse(configureRequest(new TokenRequest.Builder(
+        OIDCProviderMetadata metadata = connection.discoverProvider().metadata();
+        TokenResponse response = callProvider(
+                refreshToken == null ? pollPermits : renewalPermits,
+                () -> OIDCTokenResponseParser.parse(connection
+                        .configureRequest(new TokenRequest.Builder(
                                         OidcSettings.checkProviderUrl(metadata.getTokenEndpointURI()), clientId, grant)
                                 .build()
                                 .toHTTPRequest())
@@ -134,32 +138,60 @@ public final class OidcProvider {
             throw createRefusal(error);
         }
         OIDCTokens tokens = response.toSuccessResponse().getTokens().toOIDCTokens();
-        if (tokens.getIDToken() == null) {
-            throw new LoginException("the identity provider %s returned no ID token".formatted(settings.issuer()));
+        if (refreshToken == null) {
+            checkNewLogin(tokens.getIDToken());
         }
-        IDTokenClaimsSet claims = verifyToken(tokens.getIDToken());
-        var _ = settings.mapClaims(claims.toJSONObject());
+        // The grant is used up, so no failure may drop the new refresh token. Each request verifies the ID token.
         return new LoginTokens(
                 tokens.getIDTokenString(),
                 tokens.getRefreshToken() == null
                         ? refreshToken
                         : tokens.getRefreshToken().getValue(),
-                Duration.between(
-                                claims.getIssueTime().toInstant(),
-                                claims.getExpirationTime().toInstant())
-                        .toSeconds(),
+                readLifetimeSeconds(tokens.getIDToken()),
                 0);
+    }
+
+    private void checkNewLogin(@Nullable JWT idToken) throws LoginException {
+        if (idToken == null) {
+            throw new LoginException("the identity provider %s returned no ID token".formatted(settings.issuer()));
+        }
+        try {
+            var _ = verifyCaller(idToken);
+        } catch (LoginException exception) {
+            if (!exception.isOutage()) {
+                throw exception;
+            }
+        }
+    }
+
+    /** Returns 0 if {@code idToken} does not state it. */
+    private static long readLifetimeSeconds(@Nullable JWT idToken) {
+        try {
+            JWTClaimsSet claims = idToken == null ? null : idToken.getJWTClaimsSet();
+            return claims == null || claims.getIssueTime() == null || claims.getExpirationTime() == null
+                    ? 0
+                    : Duration.between(
+                                    claims.getIssueTime().toInstant(),
+                                    claims.getExpirationTime().toInstant())
+                            .toSeconds();
+        } catch (ParseException _) {
+            return 0;
+        }
     }
 
     private IDTokenClaimsSet verifyToken(JWT idToken) throws LoginException {
         try {
-            IDTokenValidator validator = discoverProvider().validator();
+            var validator = new IDTokenValidator(
+                    new Issuer(settings.issuer()),
+                    clientId,
+                    connection.discoverProvider().keys(),
+                    null);
             IDTokenClaimsSet claims = validator.validate(idToken, null);
             checkUnvalidatedClaims(claims, validator.getMaxClockSkew());
             return claims;
         } catch (KeySourceException exception) {
             throw createOutageError(exception.getMessage());
-        } catch (BadJOSEException | JOSEException exception) {
+        } catch (BadJOSEException | JOSEException | IllegalArgumentException exception) {
             throw new LoginException(
                     "the ID token is not accepted (%s); sign in again".formatted(exception.getMessage()));
         }
@@ -178,44 +210,8 @@ public final class OidcProvider {
         }
     }
 
-    /** The node starts without its provider, and asks it only when single sign-on is first used. */
-    private Discovery discoverProvider() throws LoginException {
-        Discovery known = discovery;
-        if (known == null) {
-            known = callProvider(this::readDiscovery);
-            discovery = known;
-        }
-        return known;
-    }
-
-    private Discovery readDiscovery() throws IOException, GeneralException {
-        var issuer = new Issuer(settings.issuer());
-        OIDCProviderMetadata metadata = OIDCProviderMetadata.resolve(issuer, request -> {
-            configureRequest(request);
-        });
-        var retriever = new DefaultResourceRetriever(
-                TIMEOUT_MILLIS, TIMEOUT_MILLIS, JWKSourceBuilder.DEFAULT_HTTP_SIZE_LIMIT, true, sockets);
-        var keys = new JWSVerificationKeySelector<>(
-                JWSAlgorithm.Family.SIGNATURE,
-                JWKSourceBuilder.create(
-                                OidcSettings.checkProviderUrl(metadata.getJWKSetURI())
-                                        .toURL(),
-                                retriever)
-                        .outageTolerant(KEY_OUTAGE_TOLERANCE_MILLIS)
-                        .build());
-        return new Discovery(metadata, new IDTokenValidator(issuer, clientId, keys, null));
-    }
-
-    private HTTPRequest configureRequest(HTTPRequest request) {
-        request.setConnectTimeout(TIMEOUT_MILLIS);
-        request.setReadTimeout(TIMEOUT_MILLIS);
-        request.setFollowRedirects(false);
-        request.setSSLSocketFactory(sockets);
-        return request;
-    }
-
-    private <T> T callProvider(ProviderCall<T> call) throws LoginException {
-        if (!callPermits.tryAcquire()) {
+    private <T> T callProvider(Semaphore permits, ProviderCall<T> call) throws LoginException {
+        if (!acquirePermit(permits)) {
             throw createOutageError("%d requests to it are running".formatted(MAX_CONCURRENT_CALL_COUNT));
         }
         try {
@@ -223,18 +219,28 @@ public final class OidcProvider {
         } catch (IOException | GeneralException | IllegalArgumentException exception) {
             throw createOutageError(exception.getMessage());
         } finally {
-            callPermits.release();
+            permits.release();
+        }
+    }
+
+    private static boolean acquirePermit(Semaphore permits) {
+        try {
+            return permits.tryAcquire(PERMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 
     private LoginException createOutageError(@Nullable String cause) {
-        return new LoginException(
-                "the identity provider %s gave no usable answer (%s); try again, or use a static token"
-                        .formatted(settings.issuer(), cause));
+        return LoginException.createForOutage(settings.issuer(), cause);
     }
 
     private LoginException createRefusal(ErrorObject error) {
         return error.getCode() == null
+                        || error.getHTTPStatusCode() >= HTTPResponse.SC_SERVER_ERROR
+                        || error.getHTTPStatusCode() == TOO_MANY_REQUESTS_STATUS
+                        || OAuth2Error.TEMPORARILY_UNAVAILABLE.equals(error)
                 ? createOutageError("HTTP status " + error.getHTTPStatusCode())
                 : new LoginException("the identity provider %s refused with %s (%s); sign in again"
                         .formatted(settings.issuer(), error.getCode(), error.getDescription()));

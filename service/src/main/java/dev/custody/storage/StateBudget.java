@@ -64,6 +64,10 @@ public final class StateBudget {
         return peerUsagesByGroupId.values().stream().map(PeerUsage::usage).toList();
     }
 
+    public int countGroups() {
+        return bytesByGroupId.size();
+    }
+
     public void recordSize(UUID groupId, long byteCount) {
         removeGroup(groupId);
         bytesByGroupId.put(groupId, byteCount);

@@ -811,7 +811,7 @@ components:
     LoginTokens:
       type: object
       properties:
-        token: {type: [string, 'null'], description: 'The bearer token, or null until the user has confirmed'}
+        token: {type: [string, 'null'], description: 'The bearer token, or null until the user has confirmed. A renewal may return only refresh_token'}
         refresh_token: {type: [string, 'null']}
         lifetime_seconds: {type: integer}
         slow_down_seconds: {type: integer, description: Add it to the pause between polls}

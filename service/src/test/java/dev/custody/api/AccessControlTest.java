@@ -7,6 +7,7 @@ import dev.custody.api.model.CallerView;
 import dev.custody.api.model.GroupList;
 import dev.custody.security.Role;
 import io.javalin.http.HandlerType;
+import java.net.http.HttpRequest;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -90,5 +91,14 @@ class AccessControlTest {
 
     private void expectError(Route route, ApiError.Code expectedCode) {
         api.expectError(route.method().name(), route.path().replaceAll("\\{\\w+}", "x"), "", expectedCode);
+    }
+
+    @Test
+    void refusesLoginBodyInInvalidEncoding() {
+        byte[] body = {0, 0, 0, '{', 0x7f, -1, -1, -1};
+
+        assertThat(api.sendBody("POST", "/v1/login/token", HttpRequest.BodyPublishers.ofByteArray(body))
+                        .statusCode())
+                .isEqualTo(400);
     }
 }

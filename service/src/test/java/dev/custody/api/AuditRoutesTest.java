@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditRoutesTest {
     private static final String RELEASE =
@@ -109,5 +110,43 @@ class AuditRoutesTest {
                         .map(AuditEvent::id)
                         .reduce("", String::concat))
                 .isEqualTo(expectedIds);
+    }
+
+    @Test
+    void hidesParameterValuesThatAnEarlierReleaseStored() {
+        String detail =
+                "rpo: \"1m\" -> \"2m\"; servers[db].parameters.a: \"x\\\"; y\" -> \"z\"; servers[db].parameters.b: unset -> \"cut...";
+        api.auditTrail.submitEvents(
+                List.of(new AuditEvent("p", 1, "alice", "change_spec", "old", "orders", "done", detail)), () -> {});
+
+        assertThat(api.get("/v1/audit?request_id=old", AuditPage.class).events())
+                .extracting(AuditEvent::detail)
+                .containsExactly(
+                        "rpo: \"1m\" -> \"2m\"; servers[db].parameters.a: hidden -> hidden; servers[db].parameters.b: unset -> hidden");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'dry_run': ''",
+                "'dry_run': 'true'",
+                "'dry_run': 1",
+                "'dry_run': null",
+                "'force': 'true'",
+                "'attempt': '1'",
+                "'client_user': 1"
+            })
+    void refusesValueOfAnotherType(String field) {
+        api.createGroups("typed");
+
+        api.expectError(
+                "POST",
+                "/v1/jobs",
+                "{'request_id': 'typed', 'action': 'takeover', 'groups': {'names': ['typed']}, %s}".formatted(field),
+                ApiError.Code.INVALID_REQUEST);
+
+        assertThat(api.jobStore.findJob("typed")).isNull();
+        assertThat(api.get("/v1/audit?request_id=typed", AuditPage.class).events())
+                .noneMatch(event -> event.outcome().equals(AuditEvent.ACCEPTED));
     }
 }

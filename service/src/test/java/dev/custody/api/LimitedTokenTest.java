@@ -4,14 +4,21 @@ import static dev.custody.api.model.ApiError.Code.FORBIDDEN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.MissingReplica;
 import dev.custody.config.InvalidFileException;
+import dev.custody.control.jobs.JobDefinition;
+import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.FeatureLevels;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.RegionPair;
 import dev.custody.security.CredentialRequest;
 import dev.custody.security.GroupPatterns;
 import dev.custody.security.Role;
@@ -174,6 +181,99 @@ class LimitedTokenTest {
                         .tokens())
                 .extracting(TokenFile.Entry::groups)
                 .containsExactly(groups, null);
+    }
+
+    @Test
+    void hidesJobWithoutGroupsFromAllButItsSubmitter() {
+        for (String operator : List.of("alice", "web-team")) {
+            api.jobStore.createJob(new JobDefinition(
+                    "by-" + operator, new JobParameters(JobAction.CREATE_BACKUP, false, ""), operator, 1, List.of()));
+        }
+
+        assertThat(readText("/v1/jobs")).contains("by-web-team").doesNotContain("by-alice");
+        assertThat(api.get("/v1/jobs/by-web-team", JobView.class).results()).isEmpty();
+        api.expectError("GET", "/v1/jobs/by-alice", "", ApiError.Code.UNKNOWN_JOB);
+        api.expectError("POST", "/v1/jobs/by-alice/cancel", "", ApiError.Code.UNKNOWN_JOB);
+    }
+
+    @Test
+    void usesRequestIdThatAnotherTeamHasTaken() {
+        submitPayrollJob();
+
+        for (int index = 0; index < 2; index++) {
+            assertThat(api.post("/v1/jobs", formatPause("shop"), JobView.class).requestId())
+                    .isEqualTo("incident");
+        }
+        assertThat(api.get("/v1/jobs/incident", JobView.class).results())
+                .extracting(JobView.Result::group)
+                .containsExactly("shop");
+        api.expectError("POST", "/v1/jobs", formatPause("web-1"), ApiError.Code.REQUEST_ID_CONFLICT);
+        api.post("/v1/jobs/incident/cancel", "", JobView.class);
+
+        api.authorization = unlimitedAuthorization;
+        assertThat(api.get("/v1/jobs/incident", JobView.class).results())
+                .extracting(JobView.Result::group, JobView.Result::outcome)
+                .containsExactly(tuple("payroll", Outcome.QUEUED));
+        assertThat(api.get("/v1/jobs/incident:2", JobView.class).results())
+                .extracting(JobView.Result::group)
+                .containsExactly("shop");
+        assertThat(api.jobStore.findJob("incident:3")).isNull();
+    }
+
+    @Test
+    void storesNoAlternateKeyDuringUpgrade() {
+        submitPayrollJob();
+        api.region.pair = new RegionPair("north", "south", true, FeatureLevels.FIRST);
+
+        assertThat(api.expectError("POST", "/v1/jobs", formatPause("shop"), ApiError.Code.REQUEST_ID_CONFLICT))
+                .doesNotContain("pause_mirror");
+    }
+
+    @Test
+    void cutsDependencyMessageAtAnotherTeamsGroup() {
+        String foreign = "blocked (start_after shop -> billing -> payroll: server db on north-1: failed (hunter2))";
+        String own = "start_after shop: server db on north-1: crashed";
+        api.auditTrail.submitEvents(
+                List.of(
+                        new AuditEvent("2", 1, "(automatic)", "await_dependencies", "r", "web-1", "failed", foreign),
+                        new AuditEvent("3", 1, "(automatic)", "await_dependencies", "r", "web-1", "failed", own)),
+                () -> {});
+
+        assertThat(readText("/v1/audit"))
+                .contains("shop -> billing: it is not ready", own)
+                .doesNotContain("payroll", "hunter2");
+        api.authorization = unlimitedAuthorization;
+        assertThat(readText("/v1/audit")).contains(foreign);
+    }
+
+    @Test
+    void refusesCycleThroughAnotherTeamsGroup() {
+        api.authorization = unlimitedAuthorization;
+        api.applyGroups("", formatDependant("payroll", "web-1"), formatDependant("shop", "payroll"));
+        api.authorization = "Bearer " + ApiFixture.LIMITED_TOKEN;
+
+        assertThat(api.expectError(
+                        "POST",
+                        "/v1/groups/apply",
+                        "{'groups': [%s]}".formatted(formatDependant("web-1", "shop")),
+                        ApiError.Code.INVALID_REQUEST))
+                .contains("cycle")
+                .doesNotContain("payroll");
+    }
+
+    private static String formatDependant(String name, String dependency) {
+        return ApiFixture.formatGroup(name, "north", "1GiB")
+                .replace("'labels'", "'start_after': ['%s'], 'labels'".formatted(dependency));
+    }
+
+    private void submitPayrollJob() {
+        api.authorization = unlimitedAuthorization;
+        api.post("/v1/jobs", formatPause("payroll"), JobView.class);
+        api.authorization = "Bearer " + ApiFixture.LIMITED_TOKEN;
+    }
+
+    private static String formatPause(String groupName) {
+        return "{'request_id': 'incident', 'action': 'pause_mirror', 'groups': {'names': ['%s']}}".formatted(groupName);
     }
 
     private String readText(String path) {

@@ -10,12 +10,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -134,6 +136,35 @@ class ZooKeeperAuditTrailTest {
                         <= RETAINED_BYTES);
         List<AuditEvent> retained = listAllEvents(_ -> true, 1000);
         assertThat(retained).hasSizeGreaterThan(100).isEqualTo(events.reversed().subList(0, retained.size()));
+    }
+
+    @Test
+    void deletesOnlyTheEventsOfTheActorThatFillsTheTrail() {
+        long nowMillis = System.currentTimeMillis();
+        var deletion = new AuditEvent("d", nowMillis, "alice", "delete_group", "r", "payroll", "done", "");
+        List<AuditEvent> flood = IntStream.range(0, 256)
+                .mapToObj(
+                        index -> new AuditEvent("f" + index, nowMillis, "team", "change_spec", "r", "web", "done", ""))
+                .toList();
+        var stored = new CompletableFuture<Void>();
+        trail.submitEvents(List.of(flood.getFirst(), deletion), () -> stored.complete(null));
+        assertThat(stored).succeedsWithin(TIMEOUT);
+
+        flood.stream().skip(1).forEach(trail::recordEvent);
+
+        await().atMost(TIMEOUT).until(() -> !listAllEvents(_ -> true, 1000).contains(flood.get(1)));
+        assertThat(listAllEvents(_ -> true, 1000)).contains(deletion, flood.getLast());
+    }
+
+    @Test
+    void keepsTheOrderOfAGroupsEventsFromSeveralActors() {
+        List<AuditEvent> events = Stream.of("bob", "alice", "bob")
+                .map(actor ->
+                        new AuditEvent(UUID.randomUUID().toString(), 1, actor, "takeover", "r", "orders", "done", ""))
+                .toList();
+
+        assertThat(AuditRetention.splitByActor(events))
+                .containsExactlyElementsOf(events.stream().map(List::of).toList());
     }
 
     private List<AuditEvent> listAllEvents(Predicate<AuditEvent> filter, int pageSize) {

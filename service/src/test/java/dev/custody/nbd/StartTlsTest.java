@@ -14,6 +14,7 @@ import dev.custody.security.CredentialDirectory;
 import dev.custody.security.CredentialRequest;
 import dev.custody.security.FileReloader;
 import dev.custody.security.NodeTls;
+import dev.custody.security.ServerCredentials;
 import dev.custody.security.SslContexts;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,7 +35,9 @@ final class StartTlsTest {
     private static final byte[] START_TLS = encodeOption(Protocol.OPT_STARTTLS);
     private static final byte[] DISCONNECT = encodeRequest(Protocol.CMD_DISC, 0, 0, 0);
 
+    private final FileReloader reloader = new FileReloader();
     private CredentialDirectory credentials;
+    private ServerCredentials servers;
 
     @AutoClose
     private TestServer server;
@@ -48,8 +51,9 @@ final class StartTlsTest {
                         new CredentialRequest.NbdClient("allowed", List.of("orders")),
                         new CredentialRequest.NbdClient("other", List.of("billing"))),
                 Instant.now().plus(Duration.ofDays(1)));
-        var tls = new NodeTls(credentials.getNodeDirectory("north", "n1"), "north", new FileReloader());
-        server = new TestServer(Duration.ofMinutes(5), tls.createNbdSecurity());
+        var tls = new NodeTls(credentials.getNodeDirectory("north", "n1"), "north", reloader);
+        servers = ServerCredentials.open(directory.resolve("server-tls"), "n1");
+        server = new TestServer(Duration.ofMinutes(5), tls.createNbdSecurity(servers));
     }
 
     @Test
@@ -127,6 +131,45 @@ final class StartTlsTest {
     }
 
     @Test
+    void opensOnlyItsOwnGroupForManagedServer() throws IOException {
+        assertThat(requestExport(servers.prepareDirectory("billing"), EXPORT_NAME))
+                .isEqualTo(Protocol.REP_ERR_POLICY);
+        assertThat(requestExport(servers.prepareDirectory("orders.drill"), EXPORT_NAME))
+                .isEqualTo(Protocol.REP_ERR_POLICY);
+        assertThat(requestExport(servers.prepareDirectory("orders"), EXPORT_NAME))
+                .isEqualTo(Protocol.REP_ACK);
+    }
+
+    @Test
+    void keepsManagedServerCertificateThroughRotationAndRestart() throws IOException {
+        Path tlsDirectory = servers.prepareDirectory("orders");
+        credentials.addGeneratedAuthority();
+        credentials.renewCertificates(Instant.now().plus(Duration.ofDays(1)));
+        credentials.retireOldAuthorities();
+        reloader.reloadFiles();
+        assertThat(requestExport(tlsDirectory, EXPORT_NAME)).isEqualTo(Protocol.REP_ACK);
+
+        server.close();
+        var tls = new NodeTls(credentials.getNodeDirectory("north", "n1"), "north", new FileReloader());
+        server = new TestServer(
+                Duration.ofMinutes(5),
+                tls.createNbdSecurity(ServerCredentials.open(credentials.path().resolve("server-tls"), "n1")));
+        assertThat(requestExport(tlsDirectory, EXPORT_NAME)).isEqualTo(Protocol.REP_ACK);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"orders.*, false", "orders, true", "ord*, true", "orders.drill, true"})
+    void treatsDrillAsPartOfItsGroup(String pattern, boolean isAllowed) throws IOException {
+        credentials.createCredentials(
+                List.of(new CredentialRequest.NbdClient("drill", List.of(pattern))),
+                Instant.now().plus(Duration.ofDays(1)));
+
+        assertThat(requestExport(credentials.getNbdClientDirectory("drill"), "orders.drill/data")
+                        != Protocol.REP_ERR_POLICY)
+                .isEqualTo(isAllowed);
+    }
+
+    @Test
     void closesOnExportNameWithoutTls() throws IOException {
         RawClient client = startNegotiation();
 
@@ -167,9 +210,17 @@ final class StartTlsTest {
     }
 
     private RawClient startTls(RawClient client, String clientName) throws IOException {
+        return startTls(client, credentials.getNbdClientDirectory(clientName));
+    }
+
+    private RawClient startTls(RawClient client, Path tlsDirectory) throws IOException {
         assertThat(client.exchangeOptionForType(START_TLS)).isEqualTo(Protocol.REP_ACK);
-        return new RawClient(SslContexts.createForNbdClient(credentials.getNbdClientDirectory(clientName))
+        return new RawClient(SslContexts.createForNbdClient(tlsDirectory)
                 .getSocketFactory()
                 .createSocket(client.socket, "127.0.0.1", server.address.getPort(), true));
+    }
+
+    private int requestExport(Path tlsDirectory, String exportName) throws IOException {
+        return startTls(startNegotiation(), tlsDirectory).exchangeOptionForType(encodeGo(exportName));
     }
 }

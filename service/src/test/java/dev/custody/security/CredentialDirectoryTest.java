@@ -38,7 +38,7 @@ class CredentialDirectoryTest {
     void writesOnlyOwnerReadableFilesAndNoTokenInTheList() throws Exception {
         try (Stream<Path> files = Files.walk(directory.path()).filter(Files::isRegularFile)) {
             assertThat(files)
-                    .hasSize(13)
+                    .hasSize(11)
                     .allSatisfy(file -> assertThat(Files.getPosixFilePermissions(file))
                             .isEqualTo(PosixFilePermissions.fromString("rw-------")));
         }

@@ -30,6 +30,10 @@ class NodeTlsTest {
         credentials = new CredentialDirectory(path);
         credentials.createCredentials(List.of(new CredentialRequest.Node("north", "n1", List.of("n1"))), expiry);
         directory = credentials.getNodeDirectory("north", "n1");
+        credentials.createCredentials(List.of(new CredentialRequest.NbdClient("client", List.of("*"))), expiry);
+        for (String name : List.of("client-cert.pem", "client-key.pem")) {
+            Files.copy(credentials.getNbdClientDirectory("client").resolve(name), directory.resolve(name));
+        }
     }
 
     @Test

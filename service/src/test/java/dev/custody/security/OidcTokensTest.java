@@ -17,17 +17,34 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.Filter;
+import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OidcTokensTest {
+    private final Map<String, HttpContext> contexts = new HashMap<>();
     private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
     private final HttpServer provider =
             HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
@@ -43,9 +60,11 @@ class OidcTokensTest {
 
     OidcTokensTest() throws IOException, JOSEException {
         serveJson("/.well-known/openid-configuration", """
-                {"issuer": "%1$s", "jwks_uri": "%1$s/keys", "subject_types_supported": ["public"]}
+                {"issuer": "%1$s", "jwks_uri": "%1$s/keys", "token_endpoint": "%1$s/token",
+                 "device_authorization_endpoint": "%1$s/device", "subject_types_supported": ["public"]}
                 """.formatted(issuer));
         serveJson("/keys", new JWKSet(key).toString());
+        provider.setExecutor(Thread::startVirtualThread);
         provider.start();
     }
 
@@ -76,6 +95,7 @@ class OidcTokensTest {
         for (JWTClaimsSet.Builder claims : List.of(
                 createClaims().issuer("https://other.example"),
                 createClaims().audience("other"),
+                createClaims().audience(Arrays.asList("custody", null)),
                 createClaims().audience(List.of("other", "custody")),
                 createClaims().audience(List.of("other", "custody")).claim("azp", "other"),
                 createClaims().claim("azp", "other"),
@@ -118,8 +138,85 @@ class OidcTokensTest {
 
         assertThat(findCaller(token)).isNotNull();
         var restarted = new AccessTokens(() -> file);
-        assertThatThrownBy(() -> restarted.findCaller("Bearer " + token)).hasMessageContaining("use a static token");
+        assertThatThrownBy(() -> restarted.findCaller("Bearer " + token))
+                .hasMessageContaining("use a static token")
+                .isInstanceOfSatisfying(
+                        LoginException.class,
+                        failure -> assertThat(failure.isOutage()).isTrue());
         assertThat(restarted.findCaller("Bearer abc").name()).isEqualTo("static");
+    }
+
+    @Test
+    void keepsKeysWhenRolesChangeWhileTheProviderIsDown() throws Exception {
+        var current = new AtomicReference<>(file);
+        var reloading = new AccessTokens(current::get);
+        String authorization = "Bearer " + signClaims(createClaims());
+        assertThat(reloading.findCaller(authorization).role()).isEqualTo(Role.VIEWER);
+        provider.stop(0);
+
+        current.set(new TokenFile(
+                file.tokens(),
+                new OidcSettings(
+                        URI.create(issuer),
+                        "custody",
+                        null,
+                        null,
+                        null,
+                        null,
+                        List.of(new OidcSettings.Grant("staff", Role.OPERATOR, null)))));
+
+        assertThat(reloading.findCaller(authorization).role()).isEqualTo(Role.OPERATOR);
+    }
+
+    @Test
+    void sharesOneDiscoveryAmongParallelRequests() throws Exception {
+        var discoveryCount = new AtomicInteger();
+        contexts.get("/.well-known/openid-configuration")
+                .getFilters()
+                .add(Filter.beforeHandler("count", _ -> discoveryCount.incrementAndGet()));
+        String token = signClaims(createClaims());
+        Callable<Caller> request = () -> findCaller(token);
+
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Caller> caller : executor.invokeAll(Collections.nCopies(40, request))) {
+                assertThat(caller.get()).isNotNull();
+            }
+        }
+        assertThat(discoveryCount).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnsRotatedRefreshTokenWithoutKeysOrIdToken(boolean hasIdToken) throws Exception {
+        provider.removeContext("/keys");
+        serveTokens(hasIdToken ? ", \"id_token\": \"%s\"".formatted(signClaims(createClaims())) : "");
+
+        assertThat(tokens.getProvider().renewLogin("used").refreshToken()).isEqualTo("rotated");
+    }
+
+    @Test
+    void renewsLoginWhileAnonymousLoginsWaitForTheProvider() throws Exception {
+        serveTokens("");
+        var waitingCalls = new CountDownLatch(8);
+        var renewed = new CompletableFuture<Void>();
+        provider.createContext("/device", exchange -> {
+            waitingCalls.countDown();
+            renewed.join();
+            exchange.close();
+        });
+
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int index = 0; index < 8; index++) {
+                var _ = executor.submit(() -> tokens.getProvider().startLogin());
+            }
+            try {
+                assertThat(waitingCalls.await(1, TimeUnit.MINUTES)).isTrue();
+                assertThat(tokens.getProvider().renewLogin("used").refreshToken())
+                        .isEqualTo("rotated");
+            } finally {
+                renewed.complete(null);
+            }
+        }
     }
 
     @Test
@@ -155,13 +252,21 @@ class OidcTokensTest {
         return token.serialize();
     }
 
+    private void serveTokens(String furtherFields) {
+        serveJson(
+                "/token",
+                "{\"access_token\": \"a\", \"token_type\": \"Bearer\", \"refresh_token\": \"rotated\"%s}"
+                        .formatted(furtherFields));
+    }
+
     private void serveJson(String path, String json) {
-        provider.createContext(path, exchange -> {
+        HttpContext context = provider.createContext(path, exchange -> {
             exchange.getResponseHeaders().add("Content-Type", "application/json");
             exchange.sendResponseHeaders(200, 0);
             try (var body = exchange.getResponseBody()) {
                 body.write(json.getBytes(UTF_8));
             }
         });
+        contexts.put(path, context);
     }
 }

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.AuditEvent;
 import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus.Phase;
@@ -134,6 +135,22 @@ final class ServerHandoverTest {
 
         assertThat(message).doesNotContain("killed", "not stopped");
         assertThat(hosts.values()).allMatch(host -> host.listAdoptedInstances().isEmpty());
+    }
+
+    @Test
+    void auditsTheResultOfEachMigration() {
+        SimulatedHost source = startMachine().get(sourceName);
+        for (boolean isFrozen : List.of(true, false)) {
+            source.isThawPending = isFrozen;
+            migrations.changeServer(MIGRATE, targetName);
+            migrations.awaitRunningServer();
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(north.region().listAuditEvents(GROUP_NAME))
+                .filteredOn(event -> event.action().equals("migrate_server"))
+                .extracting(AuditEvent::outcome)
+                .containsExactly("failed", "done");
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.GroupSpec;
+import dev.custody.model.ServerSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,5 +42,37 @@ class SpecAuditTest {
                 .filteredOn(event -> event.action().equals("change_spec"))
                 .extracting(AuditEvent::requestId, AuditEvent::actor, AuditEvent::detail)
                 .containsExactly(tuple("relax", "ann", expectedDetail));
+    }
+
+    @Test
+    void omitsParameterValues() {
+        GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
+        for (String password : List.of("secret-1", "secret-2")) {
+            List<ServerSpec> servers = spec.servers().stream()
+                    .map(server -> new ServerSpec(
+                            server.name(),
+                            server.bootOrder(),
+                            server.driver(),
+                            Map.of("password", password),
+                            server.hosts(),
+                            server.disks()))
+                    .toList();
+            pair.north.awaitReply(
+                    GROUP_NAME,
+                    new GroupRequest.ApplySpec(
+                            new GroupSpec(
+                                    GROUP_NAME,
+                                    spec.priority(),
+                                    spec.rpoMillis(),
+                                    spec.rpoPolicy(),
+                                    spec.labels(),
+                                    servers),
+                            false));
+        }
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(pair.north.region().listAuditEvents(GROUP_NAME).toString())
+                .contains("parameters.password: unset -> hidden", "parameters.password: hidden -> hidden")
+                .doesNotContain("secret");
     }
 }

@@ -119,20 +119,46 @@ final class StateLimitsTest {
 
     @Test
     void limitsAllGroupsOfShardTogetherAndStillResyncs() {
-        pair.restartRegion(north, node -> node.setMaxStateBytes(1_000_000));
+        pair.restartRegion(north, node -> node.setMaxStateBytes(1_000_000 / 5 * 8));
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
 
         int acceptedCount = repeatUntilRefused(10, index -> {
             north.region().placeGroup("group-" + index);
             return applySpec("group-" + index, spec, "x".repeat(300_000));
         });
-
         assertThat(acceptedCount).isEqualTo(3);
         pair.restartRegion(north, node -> node.setMaxStateBytes(1));
         assertRefused(changeLabel("x"));
         south.forceTakeover(GROUP_NAME);
         completeJob(north, JobAction.RESYNC, JobTarget.NONE);
         pair.awaitMirrored(south, GROUP_NAME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 100_000})
+    void leavesRoomForPointsAndSmallChangesWhenOtherGroupsFillShard(int labelLength) {
+        pair.restartRegion(north, node -> node.setMaxStateBytes(40L * labelLength));
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        repeatUntilRefused(50, index -> {
+            north.region().placeGroup("group-" + index);
+            return applySpec("group-" + index, spec, "x".repeat(labelLength));
+        });
+
+        completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE);
+        assertThat(changeLabel("x").outcome()).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void takesPointsWithinItsShareOfFullShard() {
+        north.region().placeGroup("large");
+        assertThat(applySpec("large", north.awaitDetail(GROUP_NAME).spec(), "x".repeat(300_000))
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        pair.restartRegion(north, node -> node.setMaxStateBytes(300_000));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE);
+        assertRefused(north.runJob("large", JobAction.CREATE_BACKUP, false, JobTarget.NONE));
     }
 
     @ParameterizedTest

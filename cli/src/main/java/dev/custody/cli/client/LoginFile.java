@@ -3,6 +3,8 @@ package dev.custody.cli.client;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.LoginTokenRequest;
 import dev.custody.config.YamlFiles;
@@ -11,7 +13,10 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.ParseException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -71,17 +76,36 @@ public final class LoginFile implements RegionAccess.TokenSource {
         }
     }
 
-    /** While the provider is down, the present token serves until a node says that it has expired. */
+    /** While the provider is down, the present token serves. Once that has expired, an unavailable node makes the command try the next. */
     private void renewTokens(Content stored, NodeEndpoint endpoint) throws IOException {
+        String refreshToken = stored.refreshToken();
         try {
-            storeTokens(endpoint.sendRequest(
+            LoginTokens tokens = endpoint.sendRequest(
                     LoginTokenRequest.PATH,
-                    new LoginTokenRequest(null, stored.refreshToken()),
+                    new LoginTokenRequest(null, refreshToken),
                     LoginTokens.class,
-                    RENEWAL_TIMEOUT));
-        } catch (ApiException _) {
-            writeContent(new Content(
-                    stored.token(), stored.refreshToken(), System.currentTimeMillis() + RETRY_DELAY_MILLIS));
+                    RENEWAL_TIMEOUT);
+            if (storeTokens(tokens)) {
+                return;
+            }
+            refreshToken = tokens.refreshToken() == null ? refreshToken : tokens.refreshToken();
+        } catch (ApiException exception) {
+            if (exception.isUnavailable() && hasExpired(stored.token())) {
+                throw exception;
+            }
+        }
+        writeContent(new Content(stored.token(), refreshToken, System.currentTimeMillis() + RETRY_DELAY_MILLIS));
+    }
+
+    private static boolean hasExpired(String idToken) {
+        try {
+            Date expiry = SignedJWT.parse(idToken).getJWTClaimsSet().getExpirationTime();
+            return expiry != null
+                    && expiry.toInstant()
+                            .plusSeconds(IDTokenValidator.DEFAULT_MAX_CLOCK_SKEW)
+                            .isBefore(Instant.now());
+        } catch (ParseException _) {
+            return false;
         }
     }
 

@@ -24,6 +24,9 @@ import picocli.CommandLine.Mixin;
 
 @Command(name = "login", description = "Sign in through the identity provider, for the regions that have a login_file.")
 final class LoginCommand extends ClusterCommand {
+    /** A minute, at the usual interval of 5 s. */
+    private static final int MAX_FAILED_POLL_COUNT = 12;
+
     @Mixin
     private RegionFilter regionFilter;
 
@@ -64,12 +67,22 @@ final class LoginCommand extends ClusterCommand {
         output.printProgress("Open %s and confirm the code %s".formatted(login.verificationUri(), login.userCode()));
         var request = new LoginTokenRequest(login.deviceCode(), null);
         Duration interval = Duration.ofSeconds(login.intervalSeconds());
-        LoginTokens tokens;
-        do {
+        int failureCount = 0;
+        while (true) {
             getDeadline().sleepFor(interval);
-            tokens = region.callOnAnyStartedNode(LoginTokenRequest.PATH, request, LoginTokens.class);
-            interval = interval.plusSeconds(tokens.slowDownSeconds());
-        } while (!file.storeTokens(tokens));
+            try {
+                LoginTokens tokens = region.callOnAnyStartedNode(LoginTokenRequest.PATH, request, LoginTokens.class);
+                if (file.storeTokens(tokens)) {
+                    break;
+                }
+                interval = interval.plusSeconds(tokens.slowDownSeconds());
+                failureCount = 0;
+            } catch (ApiException exception) {
+                if (!exception.isUnavailable() || ++failureCount == MAX_FAILED_POLL_COUNT) {
+                    throw exception;
+                }
+            }
+        }
         return region.callOnAnyStartedNode("/v1/caller", null, CallerView.class);
     }
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups in the order of {@link JobDefinition#groups}
  * @param unprotectedGroups by index, the groups that have stood down and are not recorded as protected; each is
  *     {@code UNKNOWN} or {@code SUPERSEDED}
+ * @param retryOperators by attempt, who asked for each retry that names its operator
  */
 public record Job(
         JobDefinition definition,
@@ -33,7 +34,8 @@ public record Job(
         int attempt,
         List<GroupProgress> groups,
         JobPriorities priorities,
-        Map<Integer, Reprotection> unprotectedGroups) {
+        Map<Integer, Reprotection> unprotectedGroups,
+        Map<Integer, String> retryOperators) {
     public static Job createInitial(JobDefinition definition) {
         return new Job(
                 definition,
@@ -41,11 +43,16 @@ public record Job(
                 1,
                 definition.groups().stream().map(GroupProgress::createInitial).toList(),
                 JobPriorities.NEVER_SET,
+                Map.of(),
                 Map.of());
     }
 
     public String getRequestId() {
         return definition.requestId();
+    }
+
+    public String getKey() {
+        return definition.getKey();
     }
 
     public String getGroupName(int groupIndex) {
@@ -90,11 +97,11 @@ public record Job(
     }
 
     public Job withGroups(List<GroupProgress> newGroups) {
-        return new Job(definition, eventCount, attempt, newGroups, priorities, unprotectedGroups);
+        return new Job(definition, eventCount, attempt, newGroups, priorities, unprotectedGroups, retryOperators);
     }
 
     public Job withUnprotectedGroups(Map<Integer, Reprotection> newUnprotectedGroups) {
-        return new Job(definition, eventCount, attempt, groups, priorities, newUnprotectedGroups);
+        return new Job(definition, eventCount, attempt, groups, priorities, newUnprotectedGroups, retryOperators);
     }
 
     public Job applyEvent(JobEvent event) {
@@ -102,6 +109,7 @@ public record Job(
         int nextAttempt = attempt;
         JobPriorities nextPriorities = priorities;
         Map<Integer, Reprotection> unprotected = new TreeMap<>(unprotectedGroups);
+        Map<Integer, String> operators = new TreeMap<>(retryOperators);
         switch (event) {
             case JobEvent.SetPriority change -> nextPriorities = priorities.applyChange(change, eventCount);
             case JobEvent.EndReprotection end -> {
@@ -112,6 +120,9 @@ public record Job(
             case JobEvent.Cancel cancel -> updated.replaceAll(group -> group.applyCancel(cancel.endsRetries()));
             case JobEvent.Retry retry -> {
                 nextAttempt = retry.attempt();
+                if (retry.operator() != null) {
+                    operators.put(nextAttempt, retry.operator());
+                }
                 updated.replaceAll(group -> group.applyRetry(retry.attempt()));
             }
         }
@@ -121,7 +132,8 @@ public record Job(
                 nextAttempt,
                 Collections.unmodifiableList(updated),
                 nextPriorities,
-                Collections.unmodifiableMap(unprotected));
+                Collections.unmodifiableMap(unprotected),
+                Collections.unmodifiableMap(operators));
     }
 
     /** Creates the command for the group's current attempt, which carries the custody that the job has recorded. */
@@ -177,7 +189,7 @@ public record Job(
                 term,
                 requireNonNull(submitted.epoch()),
                 submitted.requestRecordCount(),
-                definition.operator(),
+                retryOperators.getOrDefault(groups.get(groupIndex).attempt(), definition.operator()),
                 dryRun,
                 submitted.jobDependencies());
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a job that is fixed at its first submission.
  *
  * @param planGroupCount the number of rows of the whole plan, in both regions; null unless the job applies a plan
+ * @param alternateKey null unless the job is stored under another key than {@code requestId}, which another team's job had taken
  */
 public record JobDefinition(
         @Stored("requestId") String requestId,
@@ -18,10 +19,16 @@ public record JobDefinition(
         @Stored("operator") String operator,
         @Stored("submitTimeMillis") long submitTimeMillis,
         @Stored("groups") List<Group> groups,
-        @Stored("planGroupCount") @Nullable Integer planGroupCount) {
+        @Stored("planGroupCount") @Nullable Integer planGroupCount,
+        @Stored("alternateKey") @Nullable String alternateKey) {
     public JobDefinition(
             String requestId, JobParameters parameters, String operator, long submitTimeMillis, List<Group> groups) {
-        this(requestId, parameters, operator, submitTimeMillis, groups, null);
+        this(requestId, parameters, operator, submitTimeMillis, groups, null, null);
+    }
+
+    /** Returns what identifies the job in the {@link JobStore}. The groups know it only by its request ID. */
+    public String getKey() {
+        return requireNonNullElse(alternateKey, requestId);
     }
 
     /**

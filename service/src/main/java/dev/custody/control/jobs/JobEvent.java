@@ -17,9 +17,19 @@ public sealed interface JobEvent {
             @Stored("completions") List<Completion> completions)
             implements JobEvent {}
 
-    /** Queues the retryable groups again, as attempt number {@code attempt}. */
+    /**
+     * Queues the retryable groups again, as attempt number {@code attempt}.
+     *
+     * @param operator who asked for it; null below feature level 2, where it stands for the job's submitter
+     */
     @Stored("Retry")
-    record Retry(@Stored("attempt") int attempt) implements JobEvent {}
+    record Retry(
+            @Stored("attempt") int attempt,
+            @Stored("operator") @Nullable String operator) implements JobEvent {
+        public Retry(int attempt) {
+            this(attempt, null);
+        }
+    }
 
     /**
      * Cancels the queued groups, and has the controller abort the running ones.

@@ -18,7 +18,7 @@ public record JobParameters(
         this(action, force, selectionDigest, JobTarget.NONE);
     }
 
-    boolean isRepeatedBy(JobParameters other) {
+    public boolean isRepeatedBy(JobParameters other) {
         return action == other.action
                 && force == other.force
                 && selectionDigest.equals(other.selectionDigest)

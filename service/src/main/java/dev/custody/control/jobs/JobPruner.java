@@ -125,7 +125,7 @@ public final class JobPruner implements ControllerListener {
                         operation
                                 .setData()
                                 .withVersion(JobZnodes.LIVE_RECORD_VERSION)
-                                .forPath(JobZnodes.getRecordPath(job.getRequestId()), header),
-                        new ExpiredRequestIds(curator).prepareAddition(job.getRequestId()));
+                                .forPath(JobZnodes.getRecordPath(job.getKey()), header),
+                        new ExpiredRequestIds(curator).prepareAddition(job.getKey()));
     }
 }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The region's durable jobs: for each, a definition and an append-only log. All methods block and are thread-safe. They
  * throw {@link dev.custody.control.RegionException} if the store does not answer, and a write may then still take effect.
+ * A request ID here is the job's {@linkplain JobDefinition#getKey key}.
  */
 public interface JobStore {
     /** Why an append did or did not happen. */

@@ -22,6 +22,7 @@ public final class JobSubmitter {
 
     private final JobStore store;
     private final Function<ChangeScope, @Nullable Integer> beginChange;
+    private final @Nullable String retryOperator;
 
     public JobSubmitter(JobStore store) {
         this(store, _ -> null);
@@ -32,6 +33,13 @@ public final class JobSubmitter {
      *     next write is conditional, or null. A submission calls it only after the slow resolution of its definition
      */
     public JobSubmitter(JobStore store, Function<ChangeScope, @Nullable Integer> beginChange) {
+        this(store, beginChange, null);
+    }
+
+    /** {@code retryOperator} is stored with each retry, and must be null below feature level 2. */
+    public JobSubmitter(
+            JobStore store, Function<ChangeScope, @Nullable Integer> beginChange, @Nullable String retryOperator) {
+        this.retryOperator = retryOperator;
         this.store = store;
         this.beginChange = beginChange;
     }
@@ -55,7 +63,7 @@ public final class JobSubmitter {
         int requestedAttempt = attempt == null ? job.attempt() + 1 : attempt;
         return appendWhile(
                 job,
-                new JobEvent.Retry(requestedAttempt),
+                new JobEvent.Retry(requestedAttempt, retryOperator),
                 current -> current.attempt() < requestedAttempt
                         && current.groups().stream().anyMatch(GroupProgress::isRetryable));
     }
@@ -135,7 +143,7 @@ public final class JobSubmitter {
             current = store.appendEvent(current, event) == JobStore.AppendResult.APPENDED
                     ? current.applyEvent(event)
                     : requireNonNull(
-                            findMatchingJob(job.getRequestId(), job.definition().parameters()));
+                            findMatchingJob(job.getKey(), job.definition().parameters()));
         }
         throw createContentionError(job);
     }
@@ -203,7 +211,7 @@ public final class JobSubmitter {
                 return current.applyEvent(event);
             }
             current = requireNonNull(
-                    findMatchingJob(job.getRequestId(), job.definition().parameters()));
+                    findMatchingJob(job.getKey(), job.definition().parameters()));
         }
         throw createContentionError(job);
     }

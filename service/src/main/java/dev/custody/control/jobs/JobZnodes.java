@@ -52,7 +52,7 @@ final class JobZnodes {
     }
 
     static String getNextEventPath(Job job) {
-        return getRecordPath(job.getRequestId()) + "/" + job.eventCount();
+        return getRecordPath(job.getKey()) + "/" + job.eventCount();
     }
 
     static String getIndexEntryPath(int jobNumber) {

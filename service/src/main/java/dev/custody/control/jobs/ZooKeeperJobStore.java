@@ -88,7 +88,7 @@ public final class ZooKeeperJobStore implements JobStore {
     public void createJob(JobDefinition definition, @Nullable Integer changeCount) {
         Failpoint.BEFORE_JOB_RECORD.notifyHandler(definition.requestId());
         callZooKeeper(() -> {
-            String requestId = definition.requestId();
+            String requestId = definition.getKey();
             TransactionOp operation = curator.transactionOp();
             List<CuratorOp> operations = new ArrayList<>();
             DefinitionHeader header = writeDefinitionParts(definition);
@@ -121,13 +121,11 @@ public final class ZooKeeperJobStore implements JobStore {
                 operations.add(
                         operation.check().withVersion(progress.generation()).forPath(GENERATION_PATH));
             }
-            operations.add(operation
-                    .check()
-                    .withVersion(JobZnodes.LIVE_RECORD_VERSION)
-                    .forPath(getRecordPath(job.getRequestId())));
+            operations.add(
+                    operation.check().withVersion(JobZnodes.LIVE_RECORD_VERSION).forPath(getRecordPath(job.getKey())));
             operations.add(operation.create().forPath(getNextEventPath(job), JobCodec.encode(event)));
             if (settledAfterEvent != job.isIdle()) {
-                String markerPath = UNFINISHED_PATH + "/" + job.getRequestId();
+                String markerPath = UNFINISHED_PATH + "/" + job.getKey();
                 operations.add(
                         settledAfterEvent
                                 ? operation.delete().forPath(markerPath)

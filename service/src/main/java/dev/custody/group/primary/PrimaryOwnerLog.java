@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.primary.ServerSupervisor.OwnerTable;
+import dev.custody.group.state.AuditedChange;
 import dev.custody.group.state.DiskOwners;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.Handover;
 import dev.custody.group.state.ServerStops.Stop;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.HandoverStatus.Phase;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -111,10 +113,14 @@ final class PrimaryOwnerLog implements ServerSupervisor.OwnerLog {
     public void endMigration(Handover migration, @Nullable String cancellationReason) {
         Handover latest = context.getProposed().getHandovers().findHandover(migration.serverName());
         if (latest != null && latest.logIndex() == migration.logIndex() && latest.hasPhase(Phase.PENDING)) {
+            AuditedChange audit = context.getRegions().featureLevel() >= FeatureLevels.SECOND
+                    ? AuditedChange.describeMigration(
+                            migration, cancellationReason, context.getLoop().getWallClockMillis())
+                    : null;
             context.propose(
                     cancellationReason == null
-                            ? new GroupCommand.CompleteHandover(migration.serverName())
-                            : new GroupCommand.CancelHandover(migration.serverName(), cancellationReason));
+                            ? new GroupCommand.CompleteHandover(migration.serverName(), audit)
+                            : new GroupCommand.CancelHandover(migration.serverName(), cancellationReason, audit));
         }
     }
 

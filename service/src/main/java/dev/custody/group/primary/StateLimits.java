@@ -8,11 +8,13 @@ import dev.custody.group.state.StateSize;
 import dev.custody.model.Backup;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
+import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
 import dev.custody.storage.StateBudget;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ public record StateLimits(PrimaryContext context) {
 
     /** A group may have this many backups, and as many unexported audit events, however full its shard's budget is. */
     private static final int GUARANTEED_COUNT = 8;
+
+    /** An existing group or a drill may get a spec of this size from the part of the shard's budget that is reserved. */
+    private static final long SMALL_SPEC_BYTES = 4 << 10;
 
     private static final int MAX_CLONE_COUNT = 16;
     private static final int MAX_RETAINED_DISK_COUNT = 4096;
@@ -64,20 +69,21 @@ public record StateLimits(PrimaryContext context) {
         Refusal refusal = checkNewSpec(spec);
         List<StateBudget.Usage> peerUsages =
                 context.getStateBudget().listPeerUsages(context.getLoop().getMonotonicMillis());
-        return refusal != null ? refusal : checkShardBytes(StateSize.measureSpec(spec), peerUsages, "{peer}");
+        return refusal != null ? refusal : checkShardBytes(_ -> StateSize.measureSpec(spec), peerUsages, "{peer}");
     }
 
     public @Nullable Refusal checkStandDown() {
-        return checkBackups(MAX_STAND_DOWN_BACKUP_COUNT, MAX_STAND_DOWN_STATE_BYTES);
+        // It may exceed the shard's budget by half, so that other groups' state does not refuse it.
+        return checkBackups(MAX_STAND_DOWN_BACKUP_COUNT, MAX_STAND_DOWN_STATE_BYTES, usage -> -usage.limitBytes() / 2);
     }
 
     public @Nullable Refusal checkNewBackup() {
-        return checkBackups(MAX_BACKUP_COUNT, MAX_STATE_BYTES);
+        return checkBackups(MAX_BACKUP_COUNT, MAX_STATE_BYTES, _ -> 0);
     }
 
     /** Checks that there is room for a copy, and then for the backup that its restore makes. */
     public @Nullable Refusal checkCopyAndRestore() {
-        return checkBackups(MAX_BACKUP_COUNT - 1, MAX_STATE_BYTES);
+        return checkBackups(MAX_BACKUP_COUNT - 1, MAX_STATE_BYTES, _ -> 0);
     }
 
     public boolean allowsIncomingCopy(Backup label) {
@@ -99,7 +105,13 @@ public record StateLimits(PrimaryContext context) {
                 "delete some of `custody backup list {group}`");
         refusal = refusal != null ? refusal : checkGroupBytes(0, MAX_STATE_BYTES / 2);
         StateBudget.Usage usage = findHighUsage();
-        return refusal != null || usage == null ? refusal : checkShardBytes(usage.limitBytes() / 4);
+        if (refusal != null || usage == null) {
+            return refusal;
+        }
+        // Each group has an equal share of half the budget, which no other group's state can take.
+        long shareBytes =
+                usage.limitBytes() / 2 / Math.max(1, context.getStateBudget().countGroups());
+        return measureGroupBytes() <= shareBytes ? null : checkShardBytes(shard -> shard.limitBytes() / 4);
     }
 
     private int countBackups() {
@@ -117,10 +129,15 @@ public record StateLimits(PrimaryContext context) {
                         .reduce(MAX_STATE_BYTES - measureGroupBytes(), Math::min);
     }
 
+    /** New groups and large specs leave 3/8 of the shard's budget to the points and backups of the existing groups. */
     public @Nullable Refusal checkNewSpec(GroupSpec spec) {
         long addedBytes = StateSize.measureSpec(spec);
         Refusal refusal = checkGroupBytes(addedBytes, MAX_STATE_BYTES);
-        return refusal != null ? refusal : checkShardBytes(addedBytes);
+        boolean mayUseReserve = addedBytes <= SMALL_SPEC_BYTES
+                && (Names.isDrillName(spec.name()) || new ChangeRules(context).checkCreation() != null);
+        return refusal != null
+                ? refusal
+                : checkShardBytes(usage -> addedBytes + (mayUseReserve ? 0 : usage.limitBytes() / 8 * 3));
     }
 
     /** A release takes a snapshot, which is retained until the peer acknowledges a later one. */
@@ -147,7 +164,7 @@ public record StateLimits(PrimaryContext context) {
         int unconfirmedCount = context.getProposed().getUnconfirmedChanges().size();
         Refusal refusal = checkCount(
                 unconfirmedCount,
-                unconfirmedCount >= GUARANTEED_COUNT && checkShardBytes(0) != null
+                unconfirmedCount >= GUARANTEED_COUNT && checkShardBytes(_ -> 0) != null
                         ? GUARANTEED_COUNT
                         : MAX_UNCONFIRMED_CHANGE_COUNT,
                 "changes that the audit trail has not stored",
@@ -187,14 +204,15 @@ public record StateLimits(PrimaryContext context) {
     }
 
     /** A backup shares the current spec, so it adds little by itself. But it retains that spec after a change. */
-    private @Nullable Refusal checkBackups(int maxCount, long maxStateBytes) {
+    private @Nullable Refusal checkBackups(
+            int maxCount, long maxStateBytes, ToLongFunction<StateBudget.Usage> requiredBytes) {
         int backupCount = countBackups();
         Refusal refusal =
                 checkCount(backupCount, maxCount, "backups", "export and delete some of `custody backup list {group}`");
         if (refusal == null && backupCount > 0) {
             refusal = checkGroupBytes(0, maxStateBytes);
         }
-        return refusal != null || backupCount < GUARANTEED_COUNT ? refusal : checkShardBytes(0);
+        return refusal != null || backupCount < GUARANTEED_COUNT ? refusal : checkShardBytes(requiredBytes);
     }
 
     private long measureGroupBytes() {
@@ -211,18 +229,18 @@ public record StateLimits(PrimaryContext context) {
                                 .formatted(byteCount, maxBytes));
     }
 
-    private @Nullable Refusal checkShardBytes(long addedBytes) {
-        return checkShardBytes(addedBytes, listUsages(), "{local}");
+    private @Nullable Refusal checkShardBytes(ToLongFunction<StateBudget.Usage> requiredBytes) {
+        return checkShardBytes(requiredBytes, listUsages(), "{local}");
     }
 
     private @Nullable Refusal checkShardBytes(
-            long addedBytes, List<StateBudget.Usage> usages, String regionPlaceholder) {
+            ToLongFunction<StateBudget.Usage> requiredBytes, List<StateBudget.Usage> usages, String regionPlaceholder) {
         return usages.stream()
-                .filter(usage -> !usage.hasRoom(addedBytes))
+                .filter(usage -> !usage.hasRoom(requiredBytes.applyAsLong(usage)))
                 .findFirst()
                 .map(usage -> refuse(
-                        "the specs and backup labels on the shard of {group} in %s have reached the limit of %d bytes. Next: delete backups or groups, or give the nodes a larger heap"
-                                .formatted(regionPlaceholder, usage.limitBytes())))
+                        "the specs and backup labels on the shard of {group} in %s take %d bytes, which leaves no room for this change within the limit of %d bytes. Next: delete backups or groups, or give the nodes a larger heap"
+                                .formatted(regionPlaceholder, usage.totalBytes(), usage.limitBytes())))
                 .orElse(null);
     }
 

@@ -33,12 +33,13 @@ public record AuditedChange(
         @Stored("outcome") @Nullable String outcome) {
     private static final int MAX_QUEUED_COUNT = 512;
     private static final int MAX_SPEC_DETAIL_LENGTH = 30_000;
+    private static final int MAX_FAILURE_DETAIL_LENGTH = 1_000;
 
     /** {@code oldSpec} is null for a creation. {@code prefix} precedes the changed keys. */
     public static AuditedChange describeApply(
             GroupRequest.ApplySpec request, @Nullable GroupSpec oldSpec, long timeMillis, String prefix) {
         String differences = SpecDifference.compareSpecs(oldSpec, request.spec()).stream()
-                .map(SpecDifference::formatText)
+                .map(SpecDifference::formatAuditText)
                 .collect(Collectors.joining("; "));
         return new AuditedChange(
                 oldSpec == null ? "create" : "change_spec",
@@ -100,6 +101,8 @@ public record AuditedChange(
                                 observation.peer().custody().requestId(),
                                 describeTransition(before, after),
                                 AuditEvent.DONE);
+            case GroupCommand.CompleteHandover completion -> completion.audit();
+            case GroupCommand.CancelHandover cancellation -> cancellation.audit();
             case GroupCommand.Create create -> create.audit();
             case GroupCommand.ChangeSpec change -> change.audit();
             // The trail has the API request for these.
@@ -211,6 +214,19 @@ public record AuditedChange(
                 .collect(Collectors.joining(", ", ServerStopText.KILLED_PREFIX, ""));
         return new AuditedChange(
                 "kill_server", timeMillis, AuditEvent.AUTOMATIC_ACTOR, requestId, detail, AuditEvent.DONE);
+    }
+
+    /** {@code failure} is null if the migration has completed. */
+    public static AuditedChange describeMigration(Handover migration, @Nullable String failure, long timeMillis) {
+        String detail = "server %s to %s"
+                .formatted(migration.serverName(), migration.status().toNode());
+        return new AuditedChange(
+                "migrate_server",
+                timeMillis,
+                AuditEvent.AUTOMATIC_ACTOR,
+                migration.status().requestId(),
+                failure == null ? detail : AuditEvent.formatDetail(detail + ": " + failure, MAX_FAILURE_DETAIL_LENGTH),
+                failure == null ? AuditEvent.DONE : "failed");
     }
 
     private static AuditedChange describePeerHold(String backupId, boolean held, long timeMillis) {

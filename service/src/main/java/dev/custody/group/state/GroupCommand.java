@@ -188,14 +188,26 @@ public sealed interface GroupCommand {
     @Stored("RecordTargetRead")
     record RecordTargetRead(@Stored("read") Handover.TargetRead read) implements HandoverCommand {}
 
-    /** Fences every connection to the server's disks except the admitted ones. */
+    /** Fences every connection to the server's disks except the admitted ones. {@code audit} is null below feature level 2. */
     @Stored("CompleteHandover")
-    record CompleteHandover(@Stored("serverName") String serverName) implements HandoverCommand {}
+    record CompleteHandover(
+            @Stored("serverName") String serverName,
+            @Stored("audit") @Nullable AuditedChange audit) implements HandoverCommand {
+        public CompleteHandover(String serverName) {
+            this(serverName, null);
+        }
+    }
 
     @Stored("CancelHandover")
     record CancelHandover(
             @Stored("serverName") String serverName,
-            @Stored("reason") String reason) implements HandoverCommand {}
+            @Stored("reason") String reason,
+            @Stored("audit") @Nullable AuditedChange audit)
+            implements HandoverCommand {
+        public CancelHandover(String serverName, String reason) {
+            this(serverName, reason, null);
+        }
+    }
 
     /** Adds or replaces entries of {@link ServerStops}. It never replaces that of a killed instance. */
     @Stored("StopInstances")

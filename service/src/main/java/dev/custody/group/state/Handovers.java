@@ -116,9 +116,9 @@ public final class Handovers {
                 Handover handover = requireNonNull(findPendingHandover(read.diskNumber()));
                 handovers.put(handover.serverName(), handover.addRead(read));
             }
-            case GroupCommand.CompleteHandover(String serverName) ->
+            case GroupCommand.CompleteHandover(String serverName, var _) ->
                 completeHandover(requireNonNull(handovers.get(serverName)), state);
-            case GroupCommand.CancelHandover(String serverName, String reason) ->
+            case GroupCommand.CancelHandover(String serverName, String reason, var _) ->
                 cancelIfPending(index, handovers.get(serverName), reason, state.getOwners());
         }
     }

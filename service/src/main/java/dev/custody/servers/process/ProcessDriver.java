@@ -4,6 +4,7 @@ import dev.custody.model.DriverType;
 import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.security.NbdUrls;
+import dev.custody.security.ServerCredentials;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
 import dev.custody.servers.ServerMessage.MigrationEndpoint;
@@ -43,6 +44,7 @@ public final class ProcessDriver implements ServerDriver {
     private final HostShutdown shutdown;
     private final String region;
     private final String gatewayUrl;
+    private final @Nullable ServerCredentials credentials;
     private final Supplier<Map<String, ProcessDefinition>> definitions;
     private final Map<UUID, ProcessRecord> records = new ConcurrentHashMap<>();
     private final List<ServerInstance> adoptedInstances = new ArrayList<>();
@@ -65,12 +67,14 @@ public final class ProcessDriver implements ServerDriver {
             Path dataDirectory,
             String region,
             String gatewayUrl,
+            @Nullable ServerCredentials credentials,
             Supplier<Map<String, ProcessDefinition>> definitions) {
         this.store = new ProcessRecordStore(dataDirectory);
         this.gatewaySocket = new GatewaySocket(dataDirectory);
         this.shutdown = new HostShutdown(dataDirectory);
         this.region = region;
         this.gatewayUrl = gatewayUrl;
+        this.credentials = credentials;
         this.definitions = definitions;
     }
 
@@ -78,12 +82,17 @@ public final class ProcessDriver implements ServerDriver {
      * Opens the node's driver, and finds the processes that its earlier runs left.
      *
      * @param gatewayUrl this node's NBD server, as {@code NbdUrls} formats it
+     * @param credentials null without TLS
      * @param definitions by the driver name that group files use
      */
     public static ProcessDriver open(
-            Path dataDirectory, String region, String gatewayUrl, Supplier<Map<String, ProcessDefinition>> definitions)
+            Path dataDirectory,
+            String region,
+            String gatewayUrl,
+            @Nullable ServerCredentials credentials,
+            Supplier<Map<String, ProcessDefinition>> definitions)
             throws IOException {
-        var driver = new ProcessDriver(dataDirectory, region, gatewayUrl, definitions);
+        var driver = new ProcessDriver(dataDirectory, region, gatewayUrl, credentials, definitions);
         ProcessScan scan = ProcessScan.scanProcesses();
         for (ProcessRecord record : driver.store.readRecords(scan)) {
             driver.adoptRecord(record, scan.listProcesses(record, null));
@@ -480,11 +489,15 @@ public final class ProcessDriver implements ServerDriver {
         return InstanceTag.wrapCommand(instance.instanceId(), command);
     }
 
-    private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server, List<String> command) {
+    private ProcessBuilder createProcessBuilder(ServerInstance instance, ServerSpec server, List<String> command)
+            throws IOException {
+        URI gateway = NbdUrls.createServerUrl(
+                URI.create(gatewayUrl).getRawAuthority(),
+                credentials == null ? null : credentials.prepareDirectory(instance.groupName()));
         ProcessBuilder builder = ProcessSessions.createProcessBuilder(
                 store.wrapCommand(instance, command), store.getWorkingDirectory(instance), store.getLogFile(instance));
         builder.environment().keySet().removeIf(name -> name.startsWith(ServerEnvironment.PREFIX));
-        builder.environment().putAll(ServerEnvironment.createVariables(instance, server, region, gatewayUrl));
+        builder.environment().putAll(ServerEnvironment.createVariables(instance, server, region, gateway));
         return builder;
     }
 

@@ -51,11 +51,10 @@ public final class ServerEnvironment {
         return variables;
     }
 
-    static Map<String, String> createVariables(
-            ServerInstance instance, ServerSpec server, String region, String gatewayUrl) {
+    static Map<String, String> createVariables(ServerInstance instance, ServerSpec server, String region, URI gateway) {
         Map<String, String> variables = createProbeVariables(instance, server, region);
         variables.put(INSTANCE_ID, instance.instanceId().toString());
-        URI gateway = URI.create(gatewayUrl);
+
         Path tlsDirectory = NbdUrls.findTlsDirectory(gateway);
         if (tlsDirectory != null) {
             variables.put("CUSTODY_TLS_DIRECTORY", tlsDirectory.toString());

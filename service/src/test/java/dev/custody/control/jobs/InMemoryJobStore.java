@@ -57,7 +57,7 @@ public final class InMemoryJobStore implements JobStore {
         if (isSuperseded(changeCount)) {
             return;
         }
-        jobs.putIfAbsent(definition.requestId(), Job.createInitial(definition));
+        jobs.putIfAbsent(definition.getKey(), Job.createInitial(definition));
         changeListener.run();
         checkAvailable();
     }
@@ -71,11 +71,11 @@ public final class InMemoryJobStore implements JobStore {
         if (event instanceof JobEvent.Progress progress && progress.generation() != generation) {
             return AppendResult.FENCED;
         }
-        Job stored = jobs.get(job.getRequestId());
+        Job stored = jobs.get(job.getKey());
         if (stored.eventCount() != job.eventCount()) {
             return AppendResult.CONFLICT;
         }
-        jobs.put(job.getRequestId(), stored.applyEvent(event));
+        jobs.put(job.getKey(), stored.applyEvent(event));
         if (stored.isIdle()) {
             changeListener.run();
         }
@@ -96,7 +96,7 @@ public final class InMemoryJobStore implements JobStore {
         checkAvailable();
         return jobs.values().stream()
                 .filter(job -> !job.isIdle())
-                .map(Job::getRequestId)
+                .map(Job::getKey)
                 .toList();
     }
 

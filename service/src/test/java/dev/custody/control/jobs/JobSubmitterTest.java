@@ -3,7 +3,9 @@ package dev.custody.control.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.custody.custody.Refusal;
 import dev.custody.group.primary.CommandResults;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.ServerStops;
@@ -141,5 +143,28 @@ class JobSubmitterTest {
                 new JobEvent.Progress(
                         0, List.of(new JobEvent.Dispatch(0, 1)), List.of(new JobEvent.Completion(0, result, false))));
         return simulation.getJob();
+    }
+
+    @Test
+    void sendsEachAttemptInTheNameOfItsOperator() {
+        var store = new InMemoryJobStore();
+        var parameters = new JobParameters(JobAction.RELEASE, false, "");
+        var definition =
+                new JobDefinition("retried", parameters, "alice", 1, List.of(new JobDefinition.Group("orders", 1L, 0)));
+        store.createJob(definition);
+        CommandResult refusal = CommandResults.createRefused(new Refusal(RefusalReason.PEER_UNREACHABLE, ""), 1, null);
+        store.appendEvent(
+                store.findJob("retried"),
+                new JobEvent.Progress(
+                        store.claimGeneration(),
+                        List.of(new JobEvent.Dispatch(0, 1)),
+                        List.of(new JobEvent.Completion(0, refusal, false))));
+
+        Job job = new JobSubmitter(store, _ -> null, "bob").submitJob("retried", parameters, null, () -> definition);
+
+        assertThat(job.createCommand(0, 1, false))
+                .isInstanceOfSatisfying(
+                        GroupRequest.Release.class,
+                        release -> assertThat(release.attempt().operator()).isEqualTo("bob"));
     }
 }

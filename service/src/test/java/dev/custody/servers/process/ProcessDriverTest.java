@@ -78,7 +78,8 @@ class ProcessDriverTest {
     @Test
     void startsNothingWithCollidingParametersOrUnknownDriver() throws IOException {
         ProcessDriver driver = openDriver("sleep", "60");
-        ProcessDriver emptyDriver = ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", () -> Map.of());
+        ProcessDriver emptyDriver =
+                ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", null, () -> Map.of());
 
         assertThatThrownBy(() -> driver.startInstance(instance, createServer(Map.of("a-b", "1", "a_b", "2"))))
                 .hasMessageContaining("CUSTODY_PARAMETER_A_B");
@@ -347,7 +348,7 @@ class ProcessDriverTest {
                 List.of("qemu-system-x86_64", "-nodefaults", "-trace", "qemu_system_powerdown_request"),
                 Duration.ofMinutes(7));
         ProcessDriver startingDriver =
-                ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", () -> Map.of("test", definition));
+                ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", null, () -> Map.of("test", definition));
         startingDriver.startInstance(instance, new ServerSpec("db", 1, "test", Map.of(), Map.of(), List.of()));
         await().ignoreExceptions().until(() -> startingDriver.inspectInstance(instance) == State.RUNNING);
         Path workingDirectory = dataDirectory.resolve("servers/orders");
@@ -360,7 +361,7 @@ class ProcessDriverTest {
             }
         }
 
-        ProcessDriver driver = ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", () -> Map.of());
+        ProcessDriver driver = ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", null, () -> Map.of());
         driver.requestStop(instance);
 
         await().until(() -> Files.readString(logFile).contains("qemu_system_powerdown_request"));
@@ -446,7 +447,7 @@ class ProcessDriverTest {
 
     private ProcessDriver openDriver(String... command) throws IOException {
         var definition = new ProcessDefinition(DriverType.PROCESS, List.of(command), Duration.ofSeconds(1));
-        return ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", () -> Map.of("test", definition));
+        return ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", null, () -> Map.of("test", definition));
     }
 
     private List<Long> listPids() throws IOException {
