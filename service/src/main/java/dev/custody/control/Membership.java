@@ -25,7 +25,7 @@ record Membership(
         FailingDisks failingDisks,
         Supplier<@Nullable LocalBoot> localBoot) {
 
-    record LocalBoot(long bootId, BooleanSupplier hasHungDisk) {}
+    record LocalBoot(long bootId, BooleanSupplier hasHungDisk, BooleanSupplier isShuttingDown) {}
 
     /** Free space and capacity are published when they have changed by this fraction of the capacity, as every node reads each write. */
     private static final double PUBLISHED_CHANGE_FRACTION = 0.005;
@@ -48,7 +48,8 @@ record Membership(
                 waitingCopies.listSmallestCopies(),
                 failingDisks.getLocalRank(),
                 boot == null ? null : boot.bootId(),
-                boot == null ? null : boot.hasHungDisk().getAsBoolean());
+                boot == null ? null : boot.hasHungDisk().getAsBoolean(),
+                boot == null ? null : boot.isShuttingDown().getAsBoolean());
         if (!StoreClient.deleteUnlessOwned(curator, path)) {
             StoreClient.tryWrite(
                     () -> curator.create().withMode(CreateMode.EPHEMERAL).forPath(path, CBOR.encode(liveness)));
@@ -82,6 +83,7 @@ record Membership(
                 || published.failingDiskRank() != current.failingDiskRank()
                 || !Objects.equals(published.bootId(), current.bootId())
                 || !Objects.equals(published.hungDisk(), current.hungDisk())
+                || !Objects.equals(published.shuttingDown(), current.shuttingDown())
                 || !published.waitingCopies().equals(current.waitingCopies())
                 || Math.abs(published.availableBytes() - current.availableBytes())
                         > registration.capacityBytes() * PUBLISHED_CHANGE_FRACTION;

@@ -45,12 +45,17 @@ public record NodeRegistration(
                 featureLevel);
     }
 
-    RegionHosts.Host describeHost(boolean isLive) {
+    RegionHosts.Host describeHost(Znodes.@Nullable Liveness liveness) {
         Map<String, DriverType> driverTypes = new TreeMap<>();
         requireNonNullElse(driverNames, List.<String>of())
                 .forEach(driver -> driverTypes.put(driver, DriverType.PROCESS));
         requireNonNullElse(qemuDriverNames, List.<String>of())
                 .forEach(driver -> driverTypes.put(driver, DriverType.QEMU));
-        return new RegionHosts.Host(name, storage, isLive, driverTypes);
+        return new RegionHosts.Host(
+                name,
+                storage,
+                liveness != null,
+                driverTypes,
+                liveness != null && Boolean.TRUE.equals(liveness.shuttingDown()));
     }
 }

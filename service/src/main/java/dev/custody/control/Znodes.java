@@ -108,8 +108,9 @@ final class Znodes {
      * @param copyBytesByGroup unused; the records of 0.3.0 have it, and outlast an upgrade until their sessions expire
      * @param waitingCopies see {@link WaitingCopies}
      * @param failingDiskRank 0 for a healthy disk; otherwise above the ranks that were published when the disk was found failing
-     * @param bootId like {@code hungDisk}, null below feature level 2
+     * @param bootId like {@code hungDisk} and {@code shuttingDown}, null below feature level 2
      * @param hungDisk whether the node ignores replication, because a sync or a read does not return
+     * @param shuttingDown whether {@code node stop-servers} is in effect
      */
     record Liveness(
             @Stored("availableBytes") long availableBytes,
@@ -118,7 +119,8 @@ final class Znodes {
             @Stored("waitingCopies") List<WaitingCopy> waitingCopies,
             @Stored("failingDiskRank") long failingDiskRank,
             @Stored("bootId") @Nullable Long bootId,
-            @Stored("hungDisk") @Nullable Boolean hungDisk) {
+            @Stored("hungDisk") @Nullable Boolean hungDisk,
+            @Stored("shuttingDown") @Nullable Boolean shuttingDown) {
         Liveness {
             unreachableNodes = Objects.requireNonNullElse(unreachableNodes, List.of());
             copyBytesByGroup = Objects.requireNonNullElse(copyBytesByGroup, Map.of());

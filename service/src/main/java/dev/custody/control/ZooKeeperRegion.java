@@ -128,8 +128,8 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     }
 
     /** Adds the boot and the state of its disk to this node's liveness. Call it before {@link #join}. */
-    public void setLocalBoot(long bootId, BooleanSupplier hasHungDisk) {
-        localBoot = new Membership.LocalBoot(bootId, hasHungDisk);
+    public void setLocalBoot(long bootId, BooleanSupplier hasHungDisk, BooleanSupplier isShuttingDown) {
+        localBoot = new Membership.LocalBoot(bootId, hasHungDisk, isShuttingDown);
     }
 
     /** Publishes this node as registered and live, replacing what an earlier boot left, and keeps it so. */
@@ -329,7 +329,7 @@ public final class ZooKeeperRegion implements Region, AutoCloseable {
     @Override
     public List<RegionHosts.Host> listHosts() {
         return caches.nodes().getValues().values().stream()
-                .map(node -> node.describeHost(caches.liveNodes().getValues().containsKey(node.name())))
+                .map(node -> node.describeHost(caches.liveNodes().getValues().get(node.name())))
                 .toList();
     }
 

@@ -13,6 +13,7 @@ import dev.custody.group.command.AuditExport;
 import dev.custody.group.command.AutomaticTakeover;
 import dev.custody.group.command.DiskRemoval;
 import dev.custody.group.command.GroupActions;
+import dev.custody.group.command.HeldMigrations;
 import dev.custody.group.command.IncompleteDisks;
 import dev.custody.group.command.PeerSteps;
 import dev.custody.group.command.ReplicaRebuild;
@@ -82,6 +83,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     private final GroupMirror mirror;
     private final LagControl lag;
     private final ServerControl servers;
+    private final HeldMigrations heldMigrations;
     private final RpoRecorder rpoRecorder;
     private final ServerStartup startup;
     private final ServerStartWaiter startWaiter;
@@ -126,6 +128,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.outages(),
                 shard.branchBudget());
         this.lag = new LagControl(context, mirror, shard.transfers());
+        this.heldMigrations = new HeldMigrations(context, lag);
         this.startup = new ServerStartup(
                 context,
                 mirror,
@@ -387,11 +390,13 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 throw new IllegalArgumentException("request=%s is served by SnapshotDigests".formatted(request));
             case GroupRequest.RebuildReplicas rebuild -> ReplicaRebuild.rebuildReplicas(context, rebuild, respond);
             case GroupRequest.ListServers _ ->
-                log.runUnderLease(() -> respond.accept(new ServerChanges(context, servers).listServers()));
+                log.runUnderLease(
+                        () -> respond.accept(new ServerChanges(context, servers, heldMigrations).listServers()));
             case GroupRequest.ReadServerLogs read ->
                 servers.readLogs(read.serverName(), logs -> respond.accept(new GroupReply.Logs(logs)));
             case GroupRequest.ChangeServer change ->
-                new ServerChanges(context, servers).changeServer(change, handoverTargets, clientCheck, respond);
+                new ServerChanges(context, servers, heldMigrations)
+                        .changeServer(change, handoverTargets, clientCheck, respond);
             case GroupRequest.TakeOver takeOver -> actions.takeOver(takeOver, respond);
             case GroupRequest.Release release -> actions.release(release, respond);
             case GroupRequest.StandDown standDown -> actions.standDown(standDown, respond);
@@ -455,6 +460,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             servers.advance(nowMillis, mirror.isPeerReachable());
         }
         handoverTargets.advance(nowMillis);
+        heldMigrations.advance(nowMillis);
         startup.advance();
         actions.advance();
         resyncs.advance();

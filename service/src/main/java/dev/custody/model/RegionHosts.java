@@ -13,12 +13,17 @@ public record RegionHosts(
         @Wire(1) String regionName,
         @Wire(2) @Nullable String homeNode,
         @Wire(3) List<Host> hosts) {
-    /** A registered node, with the types of its drivers by name. */
+    /**
+     * A registered node, with the types of its drivers by name.
+     *
+     * @param isShuttingDown whether {@code node stop-servers} is in effect
+     */
     public record Host(
             @Wire(1) String name,
             @Wire(2) boolean storage,
             @Wire(3) boolean live,
-            @Wire(4) Map<String, DriverType> driverTypes) {}
+            @Wire(4) Map<String, DriverType> driverTypes,
+            @Wire(5) boolean isShuttingDown) {}
 
     public @Nullable String findHostName(ServerSpec server) {
         return homeNode == null ? server.hosts().get(regionName) : server.chooseHost(regionName, homeNode);

@@ -23,6 +23,7 @@ import dev.custody.model.Units;
 import dev.custody.node.monitoring.LocalNodeMonitor;
 import dev.custody.node.monitoring.MonitoredNode;
 import dev.custody.security.FileReloader;
+import dev.custody.servers.process.HostShutdown;
 import dev.custody.servers.process.ProcessDriver;
 import dev.custody.witness.WitnessAgent;
 import java.io.IOException;
@@ -33,6 +34,8 @@ import java.security.Security;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
@@ -141,7 +144,7 @@ public final class Node {
         region.connect();
         directory.bindToRegion(region.getId());
         region.followStopOrders(() -> exitForRegionStop(monitor));
-        region.setLocalBoot(nodeId.bootId(), dataPlane.getInstruments()::hasHungDisk);
+        region.setLocalBoot(nodeId.bootId(), dataPlane.getInstruments()::hasHungDisk, monitorHostShutdown(directory));
         region.join();
         dataPlane.start(region, auditTrail, witness);
         region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
@@ -185,6 +188,20 @@ public final class Node {
         reserveFile.updateAllocation();
         new Worker("reserve-file", Node::haltProcess)
                 .scheduleRepeatedly(ReserveFile.UPDATE_INTERVAL, reserveFile::updateAllocation);
+    }
+
+    /** The marker is read on a thread of its own, because a node with a hung disk must still publish its liveness. */
+    private static BooleanSupplier monitorHostShutdown(DataDirectory directory) {
+        var shutdown = new HostShutdown(directory.getPath());
+        var isShuttingDown = new AtomicBoolean();
+        new Worker("host-shutdown", Node::haltProcess).scheduleRepeatedly(FileReloader.INTERVAL, () -> {
+            try {
+                isShuttingDown.set(shutdown.isInProgress());
+            } catch (IOException exception) {
+                LOG.debug("cannot read the shutdown marker", exception);
+            }
+        });
+        return isShuttingDown::get;
     }
 
     private static NodeRegistration createRegistration(

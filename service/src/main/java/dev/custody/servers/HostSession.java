@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,7 +85,13 @@ final class HostSession {
         List<Assignment> assignments = directive.assignments().stream()
                 .map(assignment -> Assignment.create(assignment.server(), host, assignment.action(), table))
                 .toList();
-        directive = copyDirective(table.logIndex(), assignments, StopOrder.listOrders(host, table), null, migrations);
+        directive = copyDirective(
+                table.logIndex(),
+                assignments,
+                StopOrder.listOrders(host, table),
+                null,
+                migrations,
+                table.listOwnerInstanceIds(host));
         lastSendMillis = null;
     }
 
@@ -119,7 +126,8 @@ final class HostSession {
             List<Assignment> assignments,
             List<StopOrder> stopOrders,
             @Nullable DirectiveVersion abandonedVersion,
-            Map<String, MigrationOrder> migrations) {
+            Map<String, MigrationOrder> migrations,
+            List<UUID> ownerInstanceIds) {
         return new ServerDirective(
                 directive.groupId(),
                 directive.groupName(),
@@ -131,7 +139,8 @@ final class HostSession {
                 stopOrders,
                 abandonedVersion,
                 migrations,
-                directive.startAfter());
+                directive.startAfter(),
+                ownerInstanceIds);
     }
 
     void sendDirectiveIfDue() {
@@ -160,7 +169,8 @@ final class HostSession {
                                 directive.assignments(),
                                 directive.stopOrders(),
                                 higherVersion,
-                                directive.migrations())
+                                directive.migrations(),
+                                directive.ownerInstanceIds())
                         : directive);
     }
 

@@ -160,6 +160,8 @@ final class HostedGroup {
         servers.forEach((name, server) -> overdueInstanceIds.compute(name, (_, _) -> server.findOverdueInstanceId()));
         Map<String, String> restartReasons = new TreeMap<>();
         servers.forEach((name, server) -> restartReasons.compute(name, (_, _) -> server.findRestartReason()));
+        Map<String, Integer> bootOrders = new TreeMap<>();
+        servers.forEach((name, server) -> bootOrders.compute(name, (_, _) -> server.findBootOrder()));
         return new ServerReport(
                 groupId,
                 version,
@@ -180,7 +182,8 @@ final class HostedGroup {
                         .map(HostedServer::findMigrationReport)
                         .filter(Objects::nonNull)
                         .toList(),
-                restartReasons);
+                restartReasons,
+                bootOrders);
     }
 
     private HostedServer getServer(String groupName, String serverName) {

@@ -50,6 +50,7 @@ record HostedMigration(
     /** Blocks, like the driver. */
     HostedMigration advanceTransfer(ServerDriver driver, ServerInstance instance, MigrationOrder order)
             throws IOException {
+        driver.checkHostRunning();
         if (endpoint != null) {
             return driver.isMemoryTransferred(instance) ? withStep(Step.TRANSFERRED) : this;
         }

@@ -53,6 +53,9 @@ final class HostedServer {
     /** A source waits for its target's start, and for its own thaw. */
     private static final long MIGRATION_START_TIMEOUT_MILLIS = 2 * FIRST_INSPECTION_TIMEOUT_MILLIS;
 
+    /** A source's monitor does not answer while its last disk requests are pending, as during a change of the primary. */
+    private static final long SOURCE_SILENCE_TIMEOUT_MILLIS = 60_000;
+
     /** A server whose inspections have failed for this long no longer counts as running. */
     private static final long INSPECTION_TIMEOUT_MILLIS = 10_000;
 
@@ -73,7 +76,7 @@ final class HostedServer {
     }
 
     /** {@code value} is null exactly if the call failed. */
-    private record CallResult<T>(@Nullable T value, String error) {}
+    private record CallResult<T>(@Nullable T value, String error, boolean isTimeout) {}
 
     private record Condition(ServerCondition.State state, String message) {}
 
@@ -127,6 +130,7 @@ final class HostedServer {
     private long nextCallMillis;
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private String lastError = "";
+    private boolean hasLastCallTimedOut;
 
     /** While it is set, the instance is neither stopped nor replaced. */
     private @Nullable HostedMigration migration;
@@ -278,6 +282,11 @@ final class HostedServer {
                 : instance.findDifference(definition, driver.findDriverDigest(instance.driverName()));
     }
 
+    @Nullable
+    Integer findBootOrder() {
+        return instance == null || definition == null ? null : definition.bootOrder();
+    }
+
     boolean hasInstance() {
         return instance != null;
     }
@@ -401,7 +410,7 @@ final class HostedServer {
             if (current == null) {
                 migration = null;
             } else if (isCallDue) {
-                finishMigration(progress, current, order);
+                finishMigration(progress, current, latest);
             }
         } else if (current == null) {
             migration = progress.withError(lastError);
@@ -418,27 +427,51 @@ final class HostedServer {
         } else if (isCallDue && order != null && progress.step() != HostedMigration.Step.FAILED && !isFrozen()) {
             // A target that exits after the transfer must end the migration while the source can still resume.
             runDriverCall(() -> progress.advanceTransfer(driver, current, order), result -> {
-                migration = result.orElseGet(() -> progress.withError(lastError));
+                migration = result.orElseGet(
+                        () -> mayBeDrainingDisks(progress, current, order) ? progress : progress.withError(lastError));
                 nextCallMillis = loop.getMonotonicMillis() + MIGRATION_POLL_MILLIS;
             });
         }
     }
 
-    /** A new epoch or the removal of the server leaves no order, and then neither machine may run on. */
-    private void finishMigration(HostedMigration progress, ServerInstance current, @Nullable MigrationOrder order) {
-        boolean isOwner = order != null && order.getOwnerInstanceId().equals(current.instanceId());
+    private boolean mayBeDrainingDisks(HostedMigration progress, ServerInstance current, MigrationOrder order) {
+        return hasLastCallTimedOut
+                && progress.endpoint() != null
+                && current.instanceId().equals(order.sourceInstanceId())
+                && firstFailureMillis != null
+                && loop.getMonotonicMillis() - firstFailureMillis < SOURCE_SILENCE_TIMEOUT_MILLIS;
+    }
+
+    /**
+     * A rename, a removal or a restart of the server can replace the order. The machine that owns the disks then resumes, so that it
+     * can flush. A new epoch leaves no owner.
+     */
+    private void finishMigration(HostedMigration progress, ServerInstance current, ServerDirective latest) {
+        MigrationOrder order = latest.migrations().get(serverName);
+        boolean isOwner = latest.ownerInstanceIds().contains(current.instanceId())
+                || (order != null && order.getOwnerInstanceId().equals(current.instanceId()));
         runDriverCall(() -> progress.applyOutcome(driver, current, isOwner), result -> {
             nextCallMillis = loop.getMonotonicMillis() + MIGRATION_POLL_MILLIS;
             HostedMigration.Step step = result.orElse(progress).step();
             if (step == HostedMigration.Step.RESUMED) {
                 migration = null;
-                isStartConfirmed = true;
+                recordResumption(current);
             } else if (step == HostedMigration.Step.EXITED) {
                 migration = null;
-                isSuperseded = true;
+                isSuperseded |= !isOwner;
                 recordState(current, State.EXITED);
             }
         });
+    }
+
+    /** A target may have exited since its last report, so only the next inspection confirms it. No probe ran during the migration. */
+    private void recordResumption(ServerInstance current) {
+        nextCallMillis = loop.getMonotonicMillis();
+        startMillis = Math.min(startMillis, nextCallMillis - START_CONFIRMATION_MILLIS);
+        if (probe == null || !probe.isReady()) {
+            readinessDeadlineMillis = null;
+            probe = createProbe(current);
+        }
     }
 
     private Condition describeAbsence() {
@@ -527,7 +560,7 @@ final class HostedServer {
                 run.server().listDiskNames(),
                 new ServerInstance.Definition(run.server().parameters(), driver.findDriverDigest(driverName)));
         instance = newInstance;
-        probe = createProbe(newInstance);
+        probe = migration == null ? createProbe(newInstance) : null;
         isSuperseded = false;
         isStartConfirmed = false;
         startMillis = loop.getMonotonicMillis();
@@ -656,6 +689,7 @@ final class HostedServer {
         callInProgress = true;
         loop.runInBackground(() -> captureResult(call), result -> {
             callInProgress = false;
+            hasLastCallTimedOut = result.isTimeout();
             firstFailureMillis = result.value() != null
                     ? null
                     : Objects.requireNonNullElse(firstFailureMillis, loop.getMonotonicMillis());
@@ -670,14 +704,15 @@ final class HostedServer {
 
     private static <T> CallResult<T> captureResult(DriverCall<T> call) {
         try {
-            return new CallResult<>(call.callDriver(), "");
+            return new CallResult<>(call.callDriver(), "", false);
         } catch (IOException | RuntimeException exception) {
             // A server's definition or driver must never halt the node that stores other groups' data.
             return new CallResult<>(
                     null,
                     exception instanceof IllegalArgumentException
                             ? String.valueOf(exception.getMessage())
-                            : exception.toString());
+                            : exception.toString(),
+                    exception instanceof MonitorTimeoutException);
         }
     }
 }

@@ -65,6 +65,11 @@ record MigrationCoordinator(Plan plan, OwnerLog ownerLog, Map<String, HostSessio
         if (plan.goal() == Goal.STOPPED) {
             return "the group's servers are stopping";
         }
+        if (ownerLog.getOwnerTable()
+                .stops()
+                .containsKey(requireNonNull(migration.instances()).source().instanceId())) {
+            return "the server is stopping";
+        }
         for (String host : listHosts(migration)) {
             MigrationReport report = findReport(host, migration);
             if (report != null && report.error() != null) {

@@ -14,6 +14,9 @@ public interface MigrationDriver {
     @Nullable
     Long findAdoptedMigration(ServerInstance instance);
 
+    /** Throws while the host shuts down. */
+    void checkHostRunning() throws IOException;
+
     /** Starts a machine that stays paused. If this throws, nothing has been started. */
     void startIncomingInstance(ServerInstance instance, ServerSpec server, long migrationIndex) throws IOException;
 
@@ -32,7 +35,10 @@ public interface MigrationDriver {
 
     void sendMemory(ServerInstance instance, long migrationIndex, MigrationEndpoint endpoint) throws IOException;
 
-    /** Returns whether all the memory is sent or received, which leaves the machine paused. Throws if the transfer has failed. */
+    /**
+     * Returns whether all the memory is sent or received, which leaves the machine paused. Throws if the transfer has failed, and a
+     * {@link MonitorTimeoutException} if the machine does not answer.
+     */
     boolean isMemoryTransferred(ServerInstance instance) throws IOException;
 
     /** Ends any transfer, and lets the machine run. Returns false if the transfer has yet to end. */

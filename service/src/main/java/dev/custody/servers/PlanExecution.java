@@ -38,6 +38,9 @@ final class PlanExecution {
 
     static final Duration STOP_RESPONSE_TIMEOUT = Duration.ofSeconds(10);
 
+    /** Precedes the starts if a spec change stops several servers. Hosts then act only on the logged stops. */
+    private static final int ORDERED_STOP_STAGE_INDEX = -1;
+
     private final EventLoop loop;
     private final Network network;
     private final String region;
@@ -85,6 +88,9 @@ final class PlanExecution {
         ownerTable.owners().values().forEach(owner -> getSession(owner.host()));
         ownerTable.instanceIds().keySet().forEach(this::getSession);
         ownerTable.stops().values().forEach(stop -> getSession(stop.host()));
+        if (plan.goal() == Goal.RUNNING && stopRecorder.mapStopsOfSpecChange().size() > 1) {
+            beginStageOnAllHosts(ORDERED_STOP_STAGE_INDEX);
+        }
     }
 
     /** Takes over the unanswered callbacks of the replaced plan, and the hosts on which it may have left servers. */
@@ -131,8 +137,14 @@ final class PlanExecution {
             sessions.values().forEach(session -> session.extendResponseTimeout(waitedMillis));
         }
         stopRecorder.logKills();
+        if (stageIndex == ORDERED_STOP_STAGE_INDEX && !stopRecorder.logStopsInOrder(plan.servers())) {
+            beginStageOnAllHosts(0);
+        }
         boolean areStopsCommitted = stopRecorder.logStops();
-        while (areStopsCommitted && stageIndex + 1 < stageBootOrders.size() && isStageFinished()) {
+        while (areStopsCommitted
+                && stageIndex != ORDERED_STOP_STAGE_INDEX
+                && stageIndex + 1 < stageBootOrders.size()
+                && isStageFinished()) {
             stageIndex++;
             sessions.forEach((host, session) -> {
                 if (isHostInStage(host)) {
@@ -145,7 +157,7 @@ final class PlanExecution {
         if (!areStopsCommitted) {
             return;
         }
-        if (plan.goal() == Goal.RUNNING) {
+        if (plan.goal() == Goal.RUNNING && stageIndex != ORDERED_STOP_STAGE_INDEX) {
             diskAssigner.assignDisks();
         }
         diskAssigner.removeEndedInstances(plan.goal() == Goal.RUNNING);
@@ -167,7 +179,8 @@ final class PlanExecution {
     List<ServerCondition> listServersNotRunning() {
         return sessions.values().stream()
                 .flatMap(session -> session.listServersNotRunning().stream())
-                .filter(server -> server.state() != ServerCondition.State.STOPPED
+                .filter(server -> plan.goal() == Goal.RUNNING
+                        || server.state() != ServerCondition.State.STOPPED
                         || !listRunningServers().contains(server.name()))
                 .sorted(Comparator.comparing(ServerCondition::name))
                 .toList();
@@ -197,6 +210,11 @@ final class PlanExecution {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    private void beginStageOnAllHosts(int nextStageIndex) {
+        stageIndex = nextStageIndex;
+        sessions.forEach((host, session) -> session.replaceDirective(createDirective(host)));
     }
 
     private boolean isStageFinished() {
@@ -232,7 +250,7 @@ final class PlanExecution {
 
     private ServerDirective createDirective(String host) {
         Action action = switch (plan.goal()) {
-            case RUNNING -> Action.RUN;
+            case RUNNING -> stageIndex == ORDERED_STOP_STAGE_INDEX ? Action.OBSERVE : Action.RUN;
             case UNCHANGED -> Action.OBSERVE;
             case STOPPED -> Action.STOP;
         };
@@ -243,7 +261,7 @@ final class PlanExecution {
         return new ServerDirective(
                 plan.groupId(),
                 plan.groupName(),
-                new DirectiveVersion(plan.term(), plan.sequence(), stageIndex),
+                new DirectiveVersion(plan.term(), plan.sequence(), stageIndex - ORDERED_STOP_STAGE_INDEX),
                 ownerTable.logIndex(),
                 plan.epoch(),
                 assignments,
@@ -251,7 +269,8 @@ final class PlanExecution {
                 StopOrder.listOrders(host, ownerTable),
                 null,
                 migrations.createOrders(host, ownerTable),
-                plan.startAfter());
+                plan.startAfter(),
+                ownerTable.listOwnerInstanceIds(host));
     }
 
     /** A server that still runs on its former host stops there in the stage of its boot order. */

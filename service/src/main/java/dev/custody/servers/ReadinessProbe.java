@@ -57,6 +57,10 @@ final class ReadinessProbe {
         }
     }
 
+    boolean isReady() {
+        return isReady;
+    }
+
     boolean isWaiting() {
         return !isReady && !hasTimedOut();
     }

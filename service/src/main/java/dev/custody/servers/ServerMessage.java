@@ -119,6 +119,7 @@ public sealed interface ServerMessage extends Message {
      * @param stopOrders the committed stops of the host's instances, which apply under every action
      * @param abandonedVersion a higher version that the host holds from a history that the region has since lost
      * @param migrations by server name
+     * @param ownerInstanceIds the host's instances that own a disk
      */
     @Wire(30)
     record ServerDirective(
@@ -132,7 +133,8 @@ public sealed interface ServerMessage extends Message {
             @Wire(8) List<StopOrder> stopOrders,
             @Wire(9) @Nullable DirectiveVersion abandonedVersion,
             @Wire(10) Map<String, MigrationOrder> migrations,
-            @Wire(11) List<String> startAfter)
+            @Wire(11) List<String> startAfter,
+            @Wire(12) List<UUID> ownerInstanceIds)
             implements ServerMessage {}
 
     /**
@@ -143,6 +145,7 @@ public sealed interface ServerMessage extends Message {
      * @param stopping whether an instance is shutting down, and its stop has not timed out
      * @param overdueInstanceIds by server name, the instances that have outlasted their stop grace, and lack the order to kill
      * @param restartReasons by server name, how an instance differs from the server's next start, which keeps it from migrating
+     * @param bootOrders by server name, the boot order under which an instance was last assigned to the host
      */
     @Wire(31)
     record ServerReport(
@@ -156,7 +159,8 @@ public sealed interface ServerMessage extends Message {
             @Wire(8) List<ServerCondition> conditions,
             @Wire(9) Map<String, UUID> overdueInstanceIds,
             @Wire(10) List<MigrationReport> migrations,
-            @Wire(11) Map<String, String> restartReasons)
+            @Wire(11) Map<String, String> restartReasons,
+            @Wire(12) Map<String, Integer> bootOrders)
             implements ServerMessage {}
 
     @Wire(342)

@@ -282,7 +282,7 @@ final class FakeRegion implements Region, GroupClient {
     @Override
     public List<RegionHosts.Host> listHosts() {
         return List.of(new RegionHosts.Host(
-                "north-1", true, true, Map.of("postgres", DriverType.PROCESS, "vm", DriverType.QEMU)));
+                "north-1", true, true, Map.of("postgres", DriverType.PROCESS, "vm", DriverType.QEMU), false));
     }
 
     @Override

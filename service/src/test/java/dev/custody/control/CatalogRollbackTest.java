@@ -112,7 +112,7 @@ class CatalogRollbackTest {
     void publishesBootAndHungDiskOnlyFromSecondFeatureLevel() throws InterruptedException {
         ZooKeeperRegion earlier = region.startNodeAtLevel("n1", FeatureLevels.FIRST);
         ZooKeeperRegion node = region.startNode("n2");
-        node.setLocalBoot(7, () -> true);
+        node.setLocalBoot(7, () -> true, () -> true);
         node.setUnreachableNodes(List.of("n1"));
         await().atMost(TestEnsemble.TIMEOUT)
                 .until(() -> !earlier.getCaches()
@@ -127,6 +127,10 @@ class CatalogRollbackTest {
         await().atMost(TestEnsemble.TIMEOUT)
                 .until(() -> upgraded.listNodes().getLast().hungDisk());
         assertThat(upgraded.listNodes().getLast().bootId()).isEqualTo(7);
+        assertThat(upgraded.listHosts())
+                .filteredOn(host -> host.name().equals("n2"))
+                .singleElement()
+                .matches(host -> host.isShuttingDown());
         assertThat(upgraded.getCaches().listNodesByReachability().getLast().live())
                 .as("the controller counts the node with the hung disk")
                 .isFalse();

@@ -84,6 +84,11 @@ final class FakeDriver implements ServerDriver {
     }
 
     @Override
+    public void checkHostRunning() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public Long findAdoptedMigration(ServerInstance instance) {
         return null;
     }

@@ -238,6 +238,43 @@ class ShardSupervisorTest {
         assertThat(events).endsWith("start app@1");
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void stopsMovedOrRemovedServersInDescendingBootOrderUnderNewPrimary(long seed) {
+        startRegion(seed);
+        startServers();
+        supervisors.get("a").withdrawPlan(GROUP_ID);
+        fabric.setFaultProbabilities(0.1, 0.2, 0.2);
+        List<ServerSpec> movedServers =
+                SERVERS.stream().map(server -> server.withHost("north", "a")).toList();
+
+        applyPlan("c", 2, 1, Goal.RUNNING, seed % 2 == 0 ? movedServers : List.of());
+        scheduler.runFor(SETTLE_DURATION);
+
+        assertThat(events).startsWith("stop web", "stop app", "stop db").hasSize(seed % 2 == 0 ? 6 : 3);
+    }
+
+    @Test
+    void movesServersDespiteAnUnkillableOneAndASilentHostAndListsThemMeanwhile() {
+        startServers();
+        drivers.get("b").serversIgnoringStop.add("web");
+        drivers.get("b").serversIgnoringKill.add("web");
+        fabric.partitionNodes(List.of("c"), List.of("a", "b"));
+
+        submitPlan(
+                "a",
+                1,
+                1,
+                Goal.RUNNING,
+                SERVERS.stream().map(server -> server.withHost("north", "a")).toList());
+        scheduler.runFor(FakeDriver.STOP_GRACE);
+        assertThat(listConditions()).hasSize(SERVERS.size());
+        assertThat(events).isEmpty();
+        scheduler.runFor(Duration.ofMinutes(2));
+
+        assertThat(events).containsExactly("stop db", "start db@1", "start app@1", "start web@1");
+    }
+
     @Test
     void stopsRemovedServerOnHostUnknownToNewPrimary() {
         startServers();

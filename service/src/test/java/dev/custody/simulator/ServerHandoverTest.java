@@ -197,8 +197,8 @@ final class ServerHandoverTest {
         startMachine();
         migrations.changeServer(RESTART, targetName);
         migrations.awaitRunningServer();
-        north.region().editHosts = hosts -> hosts.map(
-                host -> host.name().equals(targetName) ? new RegionHosts.Host(targetName, true, true, Map.of()) : host);
+        north.region().editHosts = hosts -> hosts.map(host ->
+                host.name().equals(targetName) ? new RegionHosts.Host(targetName, true, true, Map.of(), false) : host);
 
         assertThat(defineMachine(2, sourceName).reason()).isEqualTo(RefusalReason.UNKNOWN_DRIVER);
     }

@@ -6,6 +6,7 @@ import dev.custody.model.ServerLogs;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.Shards;
 import dev.custody.servers.FakeCommands;
+import dev.custody.servers.MonitorTimeoutException;
 import dev.custody.servers.ServerDriver;
 import dev.custody.servers.ServerInstance;
 import dev.custody.servers.ServerMessage.MigrationEndpoint;
@@ -34,6 +35,9 @@ final class SimulatedHost implements ServerDriver {
     boolean ignoresStop;
     boolean failsTransfers;
     boolean isThawPending;
+    boolean isShuttingDown;
+    boolean isMonitorSilent;
+    boolean isResumeDeferred;
     int bootCount;
     UUID driverDigest = new UUID(1, 1);
 
@@ -43,6 +47,7 @@ final class SimulatedHost implements ServerDriver {
     final FakeCommands commands = new FakeCommands();
     Consumer<ServerInstance> startListener = _ -> {};
     Consumer<ServerInstance> stopRequestListener = _ -> {};
+    Consumer<ServerInstance> resumeListener = _ -> {};
     Duration stopGrace = STOP_GRACE;
     private final Scheduler scheduler;
     private final SimulatedNode node;
@@ -95,6 +100,10 @@ final class SimulatedHost implements ServerDriver {
 
     List<RecordAppender> listLiveAppenders() {
         return instances.values().stream().flatMap(List::stream).toList();
+    }
+
+    boolean hasCompleteTransfer() {
+        return transfers.values().stream().anyMatch(SimulatedTransfer::isComplete);
     }
 
     void addInstance(ServerInstance instance, List<String> exportNames) {
@@ -162,12 +171,26 @@ final class SimulatedHost implements ServerDriver {
     }
 
     @Override
-    public boolean isMemoryTransferred(ServerInstance instance) {
+    public void checkHostRunning() {
+        if (isShuttingDown) {
+            throw new IllegalArgumentException("the host is shutting down");
+        }
+    }
+
+    @Override
+    public boolean isMemoryTransferred(ServerInstance instance) throws MonitorTimeoutException {
+        if (isMonitorSilent) {
+            throw new MonitorTimeoutException("the monitor does not answer");
+        }
         return getTransfer(instance).isComplete();
     }
 
     @Override
     public boolean resumeInstance(ServerInstance instance) {
+        if (isResumeDeferred) {
+            return false;
+        }
+        resumeListener.accept(instance);
         if (transfers.containsKey(instance)) {
             transfers.remove(instance).resumeMachine(instances.get(instance));
         }
@@ -222,7 +245,7 @@ final class SimulatedHost implements ServerDriver {
 
     @Override
     public void setStartOrder(String groupName, StartOrder order) {
-        // No simulated host shuts down.
+        // A simulated shutdown stops no server.
     }
 
     @Override

@@ -125,7 +125,7 @@ final class SimulatedRegion {
                 "vm",
                 DriverType.QEMU));
         return listNodes().stream()
-                .map(node -> new RegionHosts.Host(node.getName(), true, node.isAlive(), driverTypes))
+                .map(node -> new RegionHosts.Host(node.getName(), true, node.isAlive(), driverTypes, false))
                 .toList();
     }
 

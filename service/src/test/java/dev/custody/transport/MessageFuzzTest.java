@@ -249,7 +249,8 @@ final class MessageFuzzTest {
                                 List.of(new ServerMessage.StopOrder(id, true)),
                                 version,
                                 Map.of(),
-                                List.of("db")),
+                                List.of("db"),
+                                List.of()),
                         new ServerMessage.ServerReport(
                                 id,
                                 version,
@@ -262,7 +263,8 @@ final class MessageFuzzTest {
                                 Map.of("app", id),
                                 List.of(new ServerMessage.MigrationReport(
                                         1, new ServerMessage.MigrationEndpoint("a", "b"), true, "c", "d")),
-                                Map.of("db", "e")),
+                                Map.of("db", "e"),
+                                Map.of()),
                         new PeerDirectoryMessage(new RegionIdentity(
                                 "north",
                                 id,

@@ -38,7 +38,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Lists a group's servers, and hands over, migrates or restarts one. A method that returns a string returns its refusal, or null. */
-public record ServerChanges(PrimaryContext context, ServerControl servers) {
+public record ServerChanges(PrimaryContext context, ServerControl servers, HeldMigrations heldMigrations) {
     public GroupReply.Servers listServers() {
         GroupState state = context.getCommitted();
         Layout layout = state.getChain().getLayout();
@@ -294,8 +294,11 @@ public record ServerChanges(PrimaryContext context, ServerControl servers) {
         if (restartReason != null) {
             return restartReason + "; use `custody server restart --to-host`";
         }
-        declareHandover(request, targetHost, server.listDiskNames(), instances);
-        return null;
+        String holdRefusal = heldMigrations.findRefusal();
+        if (holdRefusal == null) {
+            declareHandover(request, targetHost, server.listDiskNames(), instances);
+        }
+        return holdRefusal;
     }
 
     private void declareHandover(

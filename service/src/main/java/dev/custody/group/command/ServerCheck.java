@@ -89,13 +89,15 @@ public record ServerCheck(RegionHosts region) {
     }
 
     private @Nullable Refusal checkLiveness(ServerSpec server, Host host) {
-        return host.live()
+        return host.live() && !host.isShuttingDown()
                 ? null
                 : refuseStart(
                         RefusalReason.SERVER_CANNOT_START,
                         server,
                         host.name(),
-                        "the node is down. Next: start it, or name another node in hosts");
+                        host.live()
+                                ? "the host is shutting down. Next: run `custody node stop-servers --cancel` there, or name another node in hosts"
+                                : "the node is down. Next: start it, or name another node in hosts");
     }
 
     /** A guest finds its disks by their serials, which depend on the disks' order where names share a prefix. */

@@ -67,6 +67,15 @@ public interface ServerSupervisor {
         public Map<String, UUID> getInstanceIds(String host) {
             return instanceIds.getOrDefault(host, Map.of());
         }
+
+        public List<UUID> listOwnerInstanceIds(String host) {
+            return owners.values().stream()
+                    .filter(owner -> owner.host().equals(host))
+                    .map(DiskOwners.Owner::instanceId)
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
     }
 
     /** A plan's access to {@link DiskOwners}. An instance may start only once its assignment is committed. */

@@ -37,7 +37,7 @@ public final class HostShutdown {
         Files.deleteIfExists(file);
     }
 
-    boolean isInProgress() throws IOException {
+    public boolean isInProgress() throws IOException {
         return Files.isSymbolicLink(file)
                 && Files.readSymbolicLink(file).toString().equals(ProcessStatus.readMachineBootId());
     }

@@ -221,7 +221,6 @@ public final class ProcessDriver implements ServerDriver {
 
     @Override
     public boolean isMemoryTransferred(ServerInstance instance) throws IOException {
-        checkHostRunning();
         return getMigration(instance).isMemoryTransferred();
     }
 
@@ -248,7 +247,8 @@ public final class ProcessDriver implements ServerDriver {
         return new QemuMigration(monitor);
     }
 
-    private void checkHostRunning() throws IOException {
+    @Override
+    public void checkHostRunning() throws IOException {
         if (shutdown.isInProgress()) {
             throw new IllegalArgumentException(
                     "the host is shutting down; otherwise run `custody node stop-servers --cancel` there");

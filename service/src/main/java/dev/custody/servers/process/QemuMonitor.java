@@ -3,6 +3,7 @@ package dev.custody.servers.process;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.custody.servers.MonitorTimeoutException;
 import dev.custody.servers.ServerDriver.State;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
@@ -93,8 +94,12 @@ record QemuMonitor(Path socket) {
         Thread.startVirtualThread(exchange);
         try {
             return exchange.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        } catch (ExecutionException | TimeoutException | InterruptedException exception) {
+        } catch (TimeoutException _) {
             // The interrupt closes the channel.
+            exchange.cancel(true);
+            throw new MonitorTimeoutException("the monitor at socket=%s did not accept %s within %d s"
+                    .formatted(socket, command, TIMEOUT.toSeconds()));
+        } catch (ExecutionException | InterruptedException exception) {
             exchange.cancel(true);
             throw new IOException(
                     "the monitor at socket=%s did not accept %s: %s".formatted(socket, command, exception), exception);
