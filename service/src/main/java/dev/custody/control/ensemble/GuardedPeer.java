@@ -1,5 +1,7 @@
 package dev.custody.control.ensemble;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
 import dev.custody.control.ensemble.MemberReport.Phase;
 import dev.custody.runtime.ConnectionLimit;
 import dev.custody.runtime.DescriptorBudget;
@@ -210,10 +212,13 @@ final class GuardedPeer extends QuorumPeer {
 
     private final class GuardedElection extends FastLeaderElection {
         private final QuorumCnxManager connections;
+        private final CountDownLatch shutdownSignal = new CountDownLatch(1);
         private long startNanos;
 
         /** The leader with which this member has just failed to synchronize, once it is known to be leading still. */
         private long stuckLeaderId;
+        /** Whether this member won its last election. */
+        private boolean hasWon;
 
         GuardedElection(QuorumCnxManager connections) {
             super(GuardedPeer.this, connections);
@@ -233,9 +238,11 @@ final class GuardedPeer extends QuorumPeer {
                         readRecoveryIds(),
                         false,
                         History.readNodeNames(database.getDataTree()));
+                abstainAfterLeading();
                 startNanos = System.nanoTime();
                 stuckLeaderId = NO_LEADER;
                 Vote winner = super.lookForLeader();
+                hasWon = winner != null && winner.getId() == getMyId();
                 unsynchronizedLeaderId = winner == null ? NO_LEADER : winner.getId();
                 if (winner != null && winner.getId() != getMyId()) {
                     checkRecoveries(winner);
@@ -247,6 +254,23 @@ final class GuardedPeer extends QuorumPeer {
                 electingHistory = null;
                 redialer.interrupt();
             }
+        }
+
+        /**
+         * A leader that loses large packets has logged a proposal that its followers lack. It would therefore win every election,
+         * and fail each synchronization. Any quorum without it holds all that was committed, and gets the time to elect another.
+         */
+        private void abstainAfterLeading() throws InterruptedException {
+            if (hasWon) {
+                hasWon = false;
+                var _ = shutdownSignal.await(REJOIN_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+            }
+        }
+
+        @Override
+        public void shutdown() {
+            super.shutdown();
+            shutdownSignal.countDown();
         }
 
         /** Votes carry no recovery IDs, and synchronization would take equal zxids of two recoveries for equal transactions. */

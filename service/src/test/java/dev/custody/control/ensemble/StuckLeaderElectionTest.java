@@ -1,5 +1,9 @@
 package dev.custody.control.ensemble;
 
+import org.apache.zookeeper.server.quorum.Vote;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
@@ -13,7 +17,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the elections of member 1 alone, on a queue of votes, because their order over sockets is not deterministic. */
+/** Runs elections without the servers. The order of votes over sockets is not deterministic, so one test queues them itself. */
 final class StuckLeaderElectionTest {
     private static final int LOOKING = 0;
     private static final int LEADING = 2;
@@ -47,6 +51,50 @@ final class StuckLeaderElectionTest {
             election.shutdown();
             peer.shutdown();
         }
+    }
+
+    @Test
+    void formerLeaderAdoptsTheWinnerThatTheOthersElectMeanwhile(@TempDir Path path) throws Exception {
+        Ensemble ensemble = new TestEnsemble(path, "a", "b", "c").getEnsemble();
+        List<GuardedPeer> peers = new ArrayList<>();
+        List<FastLeaderElection> elections = new ArrayList<>();
+        try {
+            for (String name : List.of("a", "b", "c")) {
+                var directory = new MemberDirectory(Files.createDirectories(path.resolve(name)));
+                directory.initializeDatabase();
+                var peer = new GuardedPeer(ensemble, ensemble.findMember(name), "127.0.0.1", directory, History.NONE, Assertions::fail);
+                peer.setCurrentVote(new Vote(peer.getMyId(), 0, 0));
+                peers.add(peer);
+                elections.add((FastLeaderElection) peer.createElectionAlgorithm(peer.getElectionType()));
+            }
+            // Member 2 sits out the first round, so member 3 needs member 1 and wins in any order of the votes.
+            var firstWinner = startElection(peers.get(0), elections.get(0));
+            assertThat(startElection(peers.get(2), elections.get(2)).get()).isEqualTo(3);
+            assertThat(firstWinner.get()).isEqualTo(3);
+            assertThat(startElection(peers.get(1), elections.get(1)).get()).isEqualTo(3);
+
+            // The synchronization has failed, and member 3 still has the best vote.
+            peers.forEach(peer -> peer.setPeerState(ServerState.LOOKING));
+            var formerLeadersWinner = startElection(peers.get(2), elections.get(2));
+            var followersWinner = startElection(peers.get(0), elections.get(0));
+
+            assertThat(startElection(peers.get(1), elections.get(1)).get()).isEqualTo(2);
+            assertThat(followersWinner.get()).isEqualTo(2);
+            assertThat(formerLeadersWinner.get()).isEqualTo(2);
+        } finally {
+            elections.forEach(FastLeaderElection::shutdown);
+            peers.forEach(GuardedPeer::shutdown);
+        }
+    }
+
+    private static FutureTask<Long> startElection(GuardedPeer peer, FastLeaderElection election) {
+        var winner = new FutureTask<>(() -> {
+            Vote vote = assertTimeoutPreemptively(TestEnsemble.TIMEOUT, election::lookForLeader);
+            peer.setCurrentVote(vote);
+            return vote.getId();
+        });
+        Thread.ofPlatform().daemon().start(winner);
+        return winner;
     }
 
     private static long awaitWinner(FastLeaderElection election) {
