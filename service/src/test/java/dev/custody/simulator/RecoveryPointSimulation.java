@@ -21,6 +21,9 @@ final class RecoveryPointSimulation implements SeededRun {
     private static final int MAX_STEP_COUNT = 6;
     private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(7);
 
+    /** Outlasts a fault, the clients' reconnection and the longest RPO. */
+    private static final Duration MAX_BOUND_WAIT = Duration.ofSeconds(30);
+
     /** The faults that a run adds to lost deltas and node failures. */
     enum Variant {
         BASIC,
@@ -78,6 +81,9 @@ final class RecoveryPointSimulation implements SeededRun {
             awaitEnforcement(active);
             for (int remaining = 1 + random.nextInt(MAX_STEP_COUNT); remaining > 0; remaining--) {
                 runRandomStep(active);
+            }
+            if (auditIndex == AUDIT_COUNT - 1 && !hasReachedBound) {
+                stopDeltasUntilBound(active);
             }
             auditStandby(active);
         }
@@ -151,9 +157,25 @@ final class RecoveryPointSimulation implements SeededRun {
         deployment.runUpTo(4 * group.getRpoMillis());
     }
 
-    private void auditStandby(Site active) {
+    /** The random steps can all be shorter than the RPO, or end with a mirror that works. */
+    private void stopDeltasUntilBound(Site active) {
+        deployment.record("lose all chunks until the age exceeds the RPO");
+        long deadlineMillis = deployment.scheduler.getTimeMillis() + MAX_BOUND_WAIT.toMillis();
+        while (!isBeyondRpo(active) && deployment.scheduler.getTimeMillis() < deadlineMillis) {
+            // After a restart of all replicas, only a delta makes the age known again.
+            boolean isAgeKnown = active.awaitStatus(GROUP_NAME).ageSeconds() != null;
+            deployment.link.setDropFilter(message -> isAgeKnown && message instanceof DeltaChunk);
+            deployment.scheduler.runFor(Duration.ofMillis(group.getRpoMillis()));
+        }
+    }
+
+    private boolean isBeyondRpo(Site active) {
         Status status = active.awaitStatus(GROUP_NAME);
-        hasReachedBound |= status.ageSeconds() != null && status.ageSeconds() * 1000 > group.getRpoMillis();
+        return status.ageSeconds() != null && status.ageSeconds() * 1000 > group.getRpoMillis();
+    }
+
+    private void auditStandby(Site active) {
+        hasReachedBound |= isBeyondRpo(active);
         deployment.runUpTo(group.getRpoMillis());
         group.stopExpectingEnforcement();
         deployment.cutLink();
