@@ -50,6 +50,9 @@ final class GuardedPeer extends QuorumPeer {
     /** Longer than the heartbeat timeout, after which the other followers of a stuck leader hold an election too. */
     private static final Duration REJOIN_DELAY = Duration.ofSeconds(4);
 
+    /** Followers that lose the same packet time out together, and must not take each other for followers still. */
+    private static final Duration FIRST_REJOIN_DELAY = Duration.ofMillis(500);
+
     private static final long NO_LEADER = -1;
 
     private final Ensemble ensemble;
@@ -61,8 +64,8 @@ final class GuardedPeer extends QuorumPeer {
     private volatile boolean recoveryConflict;
     private volatile @Nullable History electingHistory;
 
-    /** The winner of the last election, until this member has synchronized with it. */
-    private volatile long unsynchronizedLeaderId = NO_LEADER;
+    /** Whether this member has synchronized with the winner of the last election. */
+    private volatile boolean hasJoinedLastWinner;
 
     GuardedPeer(
             Ensemble ensemble,
@@ -140,7 +143,7 @@ final class GuardedPeer extends QuorumPeer {
         super.setZabState(state);
         if (state == ZabState.BROADCAST) {
             synchronizedOnce = true;
-            unsynchronizedLeaderId = NO_LEADER;
+            hasJoinedLastWinner = true;
         }
     }
 
@@ -196,6 +199,18 @@ final class GuardedPeer extends QuorumPeer {
         };
     }
 
+    /**
+     * Returns how long a member that has lost its leader waits for the other followers to lose it too. One that is stuck in its
+     * synchronization still counts as a follower, so two of them that time out in turn would keep the leader in office for good.
+     */
+    static Duration chooseRejoinDelay(boolean hasJoined, Duration timeSinceElection) {
+        Duration syncTimeout = Duration.ofMillis((long) INITIAL_SYNC_TICKS * TICK_MILLIS);
+        if (hasJoined) {
+            return FIRST_REJOIN_DELAY;
+        }
+        return timeSinceElection.compareTo(syncTimeout.dividedBy(2)) < 0 ? REJOIN_DELAY : syncTimeout.plus(REJOIN_DELAY);
+    }
+
     private static Map<Long, QuorumServer> describeServers(Ensemble ensemble) {
         Map<Long, QuorumServer> servers = new HashMap<>();
         for (ZooKeeperMember member : ensemble.members()) {
@@ -214,11 +229,13 @@ final class GuardedPeer extends QuorumPeer {
         private final QuorumCnxManager connections;
         private final CountDownLatch shutdownSignal = new CountDownLatch(1);
         private long startNanos;
+        private long endNanos = System.nanoTime();
+        private Duration rejoinDelay = REJOIN_DELAY;
 
-        /** The leader with which this member has just failed to synchronize, once it is known to be leading still. */
+        /** The leader with which this member has just lost contact, once it is known to be leading still. */
         private long stuckLeaderId;
-        /** Whether this member won its last election. */
-        private boolean hasWon;
+
+        private long lastWinnerId = NO_LEADER;
 
         GuardedElection(QuorumCnxManager connections) {
             super(GuardedPeer.this, connections);
@@ -240,10 +257,12 @@ final class GuardedPeer extends QuorumPeer {
                         History.readNodeNames(database.getDataTree()));
                 abstainAfterLeading();
                 startNanos = System.nanoTime();
+                rejoinDelay = chooseRejoinDelay(hasJoinedLastWinner, Duration.ofNanos(startNanos - endNanos));
                 stuckLeaderId = NO_LEADER;
                 Vote winner = super.lookForLeader();
-                hasWon = winner != null && winner.getId() == getMyId();
-                unsynchronizedLeaderId = winner == null ? NO_LEADER : winner.getId();
+                lastWinnerId = winner == null ? NO_LEADER : winner.getId();
+                hasJoinedLastWinner = false;
+                endNanos = System.nanoTime();
                 if (winner != null && winner.getId() != getMyId()) {
                     checkRecoveries(winner);
                 }
@@ -261,8 +280,7 @@ final class GuardedPeer extends QuorumPeer {
          * and fail each synchronization. Any quorum without it holds all that was committed, and gets the time to elect another.
          */
         private void abstainAfterLeading() throws InterruptedException {
-            if (hasWon) {
-                hasWon = false;
+            if (lastWinnerId == getMyId()) {
                 var _ = shutdownSignal.await(REJOIN_DELAY.toMillis(), TimeUnit.MILLISECONDS);
             }
         }
@@ -324,7 +342,7 @@ final class GuardedPeer extends QuorumPeer {
             }
             // The followers of a leader with a slow disk time out in turn, and each would rejoin because the other
             // still follows.
-            if (candidate.getId() == unsynchronizedLeaderId
+            if (candidate.getId() == lastWinnerId
                     && isRejoinDelayed()
                     && countedVotes.values().removeIf(vote -> vote.getState() != ServerState.LOOKING)
                     && candidate.getState() != ServerState.LOOKING) {
@@ -342,7 +360,7 @@ final class GuardedPeer extends QuorumPeer {
         }
 
         private boolean isRejoinDelayed() {
-            return System.nanoTime() - startNanos < REJOIN_DELAY.toNanos();
+            return System.nanoTime() - startNanos < rejoinDelay.toNanos();
         }
     }
 }

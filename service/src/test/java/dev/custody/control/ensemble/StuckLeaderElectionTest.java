@@ -1,5 +1,7 @@
 package dev.custody.control.ensemble;
 
+import java.time.Duration;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -17,10 +19,45 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs elections without the servers. The order of votes over sockets is not deterministic, so one test queues them itself. */
+/** Runs elections without the servers. The order of votes over sockets is not deterministic, so most tests queue them. */
 final class StuckLeaderElectionTest {
     private static final int LOOKING = 0;
+    private static final int FOLLOWING = 1;
     private static final int LEADING = 2;
+
+    @Test
+    void followersThatTimeOutTogetherDoNotRejoinTheirLeader(@TempDir Path path) throws Exception {
+        Ensemble ensemble = new TestEnsemble(path, "a", "b", "c").getEnsemble();
+        var directory = new MemberDirectory(path);
+        directory.initializeDatabase();
+        var peer = new GuardedPeer(ensemble, ensemble.findMember("a"), "127.0.0.1", directory, History.NONE, Assertions::fail);
+        var election = (FastLeaderElection) peer.createElectionAlgorithm(peer.getElectionType());
+        try {
+            enqueueVote(election, 3, LOOKING, 3, 1);
+            assertThat(awaitWinner(election)).isEqualTo(3);
+            peer.setZabState(QuorumPeer.ZabState.BROADCAST);
+            peer.setPeerState(ServerState.LOOKING);
+
+            // Member 2 answers just before its own timeout.
+            enqueueVote(election, 3, LEADING, 3, 1);
+            enqueueVote(election, 2, FOLLOWING, 3, 1);
+            enqueueVote(election, 2, LOOKING, 2, 2);
+
+            assertThat(awaitWinner(election)).isEqualTo(2);
+        } finally {
+            election.shutdown();
+            peer.shutdown();
+        }
+    }
+
+    @Test
+    void followerWhoseSynchronizationTimedOutOutwaitsTheOtherFollowers() {
+        Duration syncTimeout = Duration.ofSeconds(10);
+
+        assertThat(GuardedPeer.chooseRejoinDelay(false, syncTimeout)).isGreaterThan(syncTimeout);
+        assertThat(GuardedPeer.chooseRejoinDelay(false, Duration.ofSeconds(1))).isLessThan(syncTimeout);
+        assertThat(GuardedPeer.chooseRejoinDelay(true, Duration.ofHours(1))).isLessThan(Duration.ofSeconds(1));
+    }
 
     @Test
     void stuckLeadersVoteDoesNotInterruptFinalWait(@TempDir Path path) throws Exception {
