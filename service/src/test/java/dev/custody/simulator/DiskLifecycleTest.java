@@ -178,6 +178,19 @@ final class DiskLifecycleTest {
         new ModelDisk(south, new ExportName(GROUP_NAME, "x", null, null), new byte[DISK_BYTES]).checkAll();
     }
 
+    @Test
+    void drillLacksADiskThatIsBeingCopied() {
+        startBlockedCopy();
+
+        BackupFixture.completeJob(south, JobAction.START_DRILL, JobTarget.NONE);
+
+        String drillName = Names.formatDrillName(GROUP_NAME);
+        new ModelDisk(south, new ExportName(drillName, KEPT_NAME, null, null), new byte[DISK_BYTES]).checkAll();
+        assertThat(south.awaitDetail(drillName).spec().listDisks())
+                .map(DiskSpec::name)
+                .containsExactly(KEPT_NAME);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void removalCancelsACopy(boolean isCut) {

@@ -1,7 +1,5 @@
 package dev.custody.control.ensemble;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CountDownLatch;
 import dev.custody.control.ensemble.MemberReport.Phase;
 import dev.custody.runtime.ConnectionLimit;
 import dev.custody.runtime.DescriptorBudget;
@@ -13,6 +11,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
@@ -208,7 +208,9 @@ final class GuardedPeer extends QuorumPeer {
         if (hasJoined) {
             return FIRST_REJOIN_DELAY;
         }
-        return timeSinceElection.compareTo(syncTimeout.dividedBy(2)) < 0 ? REJOIN_DELAY : syncTimeout.plus(REJOIN_DELAY);
+        return timeSinceElection.compareTo(syncTimeout.dividedBy(2)) < 0
+                ? REJOIN_DELAY
+                : syncTimeout.plus(REJOIN_DELAY);
     }
 
     private static Map<Long, QuorumServer> describeServers(Ensemble ensemble) {

@@ -1,20 +1,20 @@
 package dev.custody.control.ensemble;
 
-import java.time.Duration;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.server.quorum.Vote;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
+import org.apache.zookeeper.server.quorum.Vote;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +30,8 @@ final class StuckLeaderElectionTest {
         Ensemble ensemble = new TestEnsemble(path, "a", "b", "c").getEnsemble();
         var directory = new MemberDirectory(path);
         directory.initializeDatabase();
-        var peer = new GuardedPeer(ensemble, ensemble.findMember("a"), "127.0.0.1", directory, History.NONE, Assertions::fail);
+        var peer = new GuardedPeer(
+                ensemble, ensemble.findMember("a"), "127.0.0.1", directory, History.NONE, Assertions::fail);
         var election = (FastLeaderElection) peer.createElectionAlgorithm(peer.getElectionType());
         try {
             enqueueVote(election, 3, LOOKING, 3, 1);
@@ -99,7 +100,8 @@ final class StuckLeaderElectionTest {
             for (String name : List.of("a", "b", "c")) {
                 var directory = new MemberDirectory(Files.createDirectories(path.resolve(name)));
                 directory.initializeDatabase();
-                var peer = new GuardedPeer(ensemble, ensemble.findMember(name), "127.0.0.1", directory, History.NONE, Assertions::fail);
+                var peer = new GuardedPeer(
+                        ensemble, ensemble.findMember(name), "127.0.0.1", directory, History.NONE, Assertions::fail);
                 peer.setCurrentVote(new Vote(peer.getMyId(), 0, 0));
                 peers.add(peer);
                 elections.add((FastLeaderElection) peer.createElectionAlgorithm(peer.getElectionType()));
