@@ -127,11 +127,15 @@ public final class ApiSamples {
 
     /** Returns a copy of north's backup, which has one disk of one block. */
     public static BackupView createBackup(String backupId, String storedIn) {
+        return BackupView.describeBackup(createLabel(backupId), storedIn, Map.of(), false, false);
+    }
+
+    public static Backup createLabel(String backupId) {
         String groupName = Names.findGroupOfBackup(backupId);
         var server =
                 new ServerSpec("db", 1, null, Map.of(), Map.of(), List.of(new DiskSpec("data", Blocks.BLOCK_BYTES)));
         var spec = new GroupSpec(groupName, 5, 60_000, GroupSpec.RpoPolicy.ENFORCE, Map.of(), List.of(server));
-        var label = new Backup(
+        return new Backup(
                 backupId,
                 groupName,
                 "north",
@@ -147,6 +151,5 @@ public final class ApiSamples {
                 null,
                 Backup.Cause.STAND_DOWN,
                 false);
-        return BackupView.describeBackup(label, storedIn, Map.of(), false, false);
     }
 }

@@ -72,8 +72,12 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
                 DIGEST_TIMEOUT);
         return switch (digest.error()) {
             case null ->
-                new RangeDigest(HexFormat.of().formatHex(digest.sha256()), digest.endOffset(), digest.dataBytes());
-            case CORRUPT_DATA -> new RangeDigest(null, request.endOffset(), 0);
+                new RangeDigest(
+                        HexFormat.of().formatHex(digest.sha256()),
+                        digest.endOffset(),
+                        digest.dataBytes(),
+                        digest.replicaId());
+            case CORRUPT_DATA -> new RangeDigest(null, request.endOffset(), 0, digest.replicaId());
             case UNKNOWN_SNAPSHOT ->
                 throw new ApiException(
                         ApiError.Code.NOT_FOUND,

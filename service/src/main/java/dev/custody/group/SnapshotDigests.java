@@ -10,6 +10,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupReply.Digest;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.GroupRequest.DigestRange;
+import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.model.BlockBatch;
@@ -17,6 +18,7 @@ import dev.custody.model.Blocks;
 import dev.custody.model.Digests;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.NodeId;
 import dev.custody.replication.ReplicaManager;
 import dev.custody.replication.StateMachine;
@@ -75,6 +77,7 @@ final class SnapshotDigests {
         private final @Nullable StateMachine scannedReplica;
         private long offset;
         private int blockCount;
+        private @Nullable String replicaId;
 
         RangeScan(CallKey key, UUID groupId, DigestRange request) {
             this.key = key;
@@ -118,6 +121,7 @@ final class SnapshotDigests {
                 sendDigest(error);
                 return false;
             }
+            replicaId = identifyReplica(replica.getState(), pinned);
             int diskNumber = layout.diskNames().indexOf(request.diskName());
             var query = new Layers.Query(
                     Layers.EMPTY,
@@ -139,6 +143,24 @@ final class SnapshotDigests {
                                 reportDamage(damage);
                             });
             return true;
+        }
+
+        /** See {@code RangeDigest.replicaId}. A snapshot that is older than a removal may or may not have the removed disk. */
+        private String identifyReplica(GroupState state, Retained pinned) {
+            long removalIndex = state.getRemovedDisks().getLastRemovalIndex();
+            long standDownMillis = state.listHistory().stream()
+                    .filter(event -> event.action().equals("stand_down"))
+                    .mapToLong(GroupReply.HistoryEvent::timeMillis)
+                    .max()
+                    .orElse(0);
+            boolean isStored =
+                    requireNonNull(shard.context().regionPair().get()).featureLevel() >= FeatureLevels.SECOND;
+            return "%x-%x-%x-%x"
+                    .formatted(
+                            shard.store().openGroup(groupId).getCopyId(isStored),
+                            removalIndex,
+                            Math.min(removalIndex, pinned.layerId()),
+                            standDownMillis);
         }
 
         private @Nullable DiskError checkRange(@Nullable DiskSpec disk) {
@@ -198,7 +220,7 @@ final class SnapshotDigests {
             finishCall(new GroupMessage.Response(
                     groupId,
                     key.callId(),
-                    new Digest(error, digest.digest(), offset, (long) blockCount * BLOCK_BYTES)));
+                    new Digest(error, digest.digest(), offset, (long) blockCount * BLOCK_BYTES, replicaId)));
         }
 
         private void finishCall(GroupMessage reply) {

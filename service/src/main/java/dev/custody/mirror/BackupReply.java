@@ -39,6 +39,7 @@ public sealed interface BackupReply {
             @Wire(1) boolean kept,
             @Wire(2) boolean damaged,
             @Wire(3) boolean inUse,
-            @Wire(4) @Nullable CopyCapacity capacity)
+            @Wire(4) @Nullable CopyCapacity capacity,
+            @Wire(20) boolean lacksIntactFork)
             implements BackupReply {}
 }

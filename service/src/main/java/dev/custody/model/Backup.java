@@ -68,11 +68,22 @@ public record Backup(
             @Wire(2) @Stored("epoch") long epoch,
             @Wire(3) @Stored("estimated") boolean estimated) {}
 
-    /** The group at the fork. {@code diskNames} has its disks by number. */
+    /**
+     * The group at the fork. {@code diskNames} has its disks by number.
+     *
+     * @param losses those of this region's copy; null if none is known, and below {@link FeatureLevels#SECOND}
+     */
     public record Fork(
             @Wire(1) @Stored("spec") GroupSpec spec,
             @Wire(2) @Stored("diskNames") List<String> diskNames,
-            @Wire(3) @Stored("lineage") @Nullable PointLineage lineage) {}
+            @Wire(3) @Stored("lineage") @Nullable PointLineage lineage,
+            @Wire(4) @Stored("losses") @Nullable Losses losses) {
+        public record Losses(@Wire(1) @Stored("ranges") List<LostRange> ranges) {}
+
+        public Fork(GroupSpec spec, List<String> diskNames, @Nullable PointLineage lineage) {
+            this(spec, diskNames, lineage, null);
+        }
+    }
 
     public Backup {
         // A node decodes tens of thousands of labels, which then share these values.
@@ -222,7 +233,7 @@ public record Backup(
                         Cause.FORK,
                         held,
                         null,
-                        List.of(),
+                        fork.losses() == null ? List.of() : fork.losses().ranges(),
                         true,
                         deletedGroup,
                         ChangeList.EXACT,
@@ -373,10 +384,14 @@ public record Backup(
                 spec, divergedBytes, differingBytes, held, newLostRanges, deletedGroup, changeList, fork, holdRecord);
     }
 
+    public Backup withForkLostRanges(List<LostRange> ranges) {
+        return fork == null ? this : withFork(new Fork(fork.spec(), fork.diskNames(), fork.lineage(), ranges.isEmpty() ? null : new Fork.Losses(ranges)));
+    }
+
     public Backup withSpec(GroupSpec newSpec) {
         // Equal specs share one object.
         Fork newFork = fork != null && fork.spec().equals(newSpec)
-                ? new Fork(newSpec, fork.diskNames(), fork.lineage())
+                ? new Fork(newSpec, fork.diskNames(), fork.lineage(), fork.losses())
                 : fork;
         return copyLabel(
                 newSpec,

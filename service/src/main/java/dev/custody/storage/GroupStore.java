@@ -54,5 +54,12 @@ public interface GroupStore {
     /** Calls the shard's damage listener at once, so that no checkpoint has the entry being applied without its effect. */
     void requestRebuild(CorruptDataException cause);
 
+    /**
+     * Returns a random ID of this copy, which any image and any wipe changes.
+     *
+     * @param isStored whether the ID outlasts a restart after the next checkpoint, which 0.4.0 could not read
+     */
+    long getCopyId(boolean isStored);
+
     HoleCheck getHoleCheck();
 }

@@ -1942,6 +1942,9 @@ components:
           type: integer
           format: int64
         data_bytes: {type: integer, format: int64}
+        replica_id:
+          description: Changes when the replica is rebuilt or reseeded, or a disk is removed; null from a release before 0.5.0
+          type: [string, 'null']
     Health:
       type: object
       properties:

@@ -1,9 +1,12 @@
 package dev.custody.simulator;
 
+import dev.custody.group.rpc.GroupReply.Status;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Protection;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +65,15 @@ class DamagedSourceTest {
         pair.scheduler.runFor(Duration.ofSeconds(30));
 
         assertThat(write).isNotDone();
+    }
+
+    @Test
+    void namesDamageOfBlockThatRecoveryPointShares() {
+        BackupFixture.completeJob(pair.north, JobAction.CREATE_BACKUP, JobTarget.NONE);
+        flipBlock(pair.north.region().listNodes());
+        pair.link.healPartitions();
+        Status status = pair.awaitStatus(pair.north, current -> current.protection() == Protection.SOURCE_DAMAGED);
+        assertThat(status.lagSeconds()).isPositive();
     }
 
     @Test

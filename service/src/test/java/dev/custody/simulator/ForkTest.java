@@ -18,7 +18,10 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.ServerSpec;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -89,6 +92,25 @@ class ForkTest {
 
         assertThat(result.outcome()).isEqualTo(Outcome.REFUSED);
         checkFork(pair.north);
+    }
+
+    @Test
+    void copyWithLostBlockInItsForkIsNotComplete() {
+        resolveSplit(false, JobAction.RESYNC);
+        completeJob(pair.north, JobAction.COPY_BACKUP, JobTarget.selectBackup(backupId));
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        StoredBlocks.flipBlockOutsideLog(pair.north.region().listNodes(), Arrays.copyOf(forkContent, BLOCK_BYTES));
+        pair.north.awaitReply(
+                GROUP_NAME,
+                new GroupRequest.ReadAllocated(attachFork(pair.north).attachment(), 0));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(findLabel(pair.north, backupId).describeFork().lostRanges()).hasSize(1);
+        assertThat(pair.south
+                        .runJob(GROUP_NAME, JobAction.DELETE_BACKUP, false, JobTarget.selectRedundantBackup(backupId))
+                        .reason())
+                .isEqualTo(RefusalReason.NO_PEER_COPY);
+        completeJob(pair.north, JobAction.DELETE_BACKUP, JobTarget.selectRedundantBackup(backupId));
     }
 
     @Test

@@ -200,6 +200,17 @@ final class LostBackupBlockTest {
     }
 
     @Test
+    void incrementalReadKeepsLossThatItDidNotRead() {
+        damageBlocks(north.region().listNodes());
+        Attachment disk = attachDisk(north, GROUP_NAME, fixture.backupId);
+        north.awaitReply(GROUP_NAME, new GroupRequest.ReadAllocated(disk, 0));
+        north.awaitReply(GROUP_NAME, new GroupRequest.ReadAllocated(disk, 0, false, fixture.backupId));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(findLabel(north, fixture.backupId).lostRanges()).containsExactly(LOST_RANGE);
+    }
+
+    @Test
     void forgetsLossOnceIntactReplicaReturns() {
         List<SimulatedNode> nodes = north.region().listNodes();
         damageBlocks(nodes.subList(0, 2));

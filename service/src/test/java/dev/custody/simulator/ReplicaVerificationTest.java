@@ -102,6 +102,27 @@ final class ReplicaVerificationTest {
     }
 
     @Test
+    void replicaIdOutlastsRestartButNotRebuildOrReseed() {
+        PairFixture pair = new PairFixture();
+        pair.writeBytes(pair.north, DATA_BYTES);
+        pair.awaitMirrored();
+        String nodeName = pair.listFollowers(pair.south).getFirst().getName();
+        String firstId = readReplicaId(pair.south, nodeName);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.restartRegion(pair.south, _ -> {});
+        assertThat(readReplicaId(pair.south, nodeName)).isEqualTo(firstId);
+
+        pair.south.awaitReply(GROUP_NAME, new GroupRequest.RebuildReplicas(List.of(nodeName), false));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        String rebuiltId = readReplicaId(pair.south, nodeName);
+        assertThat(rebuiltId).isNotEqualTo(firstId);
+
+        pair.runJob(pair.south, JobAction.RESEED);
+        pair.awaitMirrored();
+        assertThat(readReplicaId(pair.south, nodeName)).isNotEqualTo(rebuiltId);
+    }
+
+    @Test
     void refusesRebuildOfAllReplicas() {
         PairFixture pair = new PairFixture();
         List<String> nodeNames = List.copyOf(pair.north.region().listNodeNames());
@@ -163,5 +184,15 @@ final class ReplicaVerificationTest {
                 new GroupRequest.DigestRange(snapshotId, GroupOracle.DISK_NAMES.getFirst(), 0, DATA_BYTES, nodeName));
         assertThat(digest.error()).isNull();
         return digest.sha256();
+    }
+
+    private static String readReplicaId(Site site, String nodeName) {
+        UUID snapshotId =
+                site.awaitReply(GROUP_NAME, new GroupRequest.PinSnapshot(null)).snapshotId();
+        return site.awaitReply(
+                        GROUP_NAME,
+                        new GroupRequest.DigestRange(
+                                snapshotId, GroupOracle.DISK_NAMES.getFirst(), 0, DATA_BYTES, nodeName))
+                .replicaId();
     }
 }

@@ -7,6 +7,8 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.DigestRequest;
 import dev.custody.api.model.PinnedSnapshot;
 import dev.custody.api.model.RangeDigest;
+import dev.custody.cli.client.VerificationCheckpoint.Position;
+import dev.custody.cli.client.VerificationCheckpoint.Subject;
 import dev.custody.model.DiskSpec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,6 +74,9 @@ public final class GroupVerifier {
     private final List<Replica> replicas = new ArrayList<>();
     private final List<UncomparedReplica> uncomparedReplicas = new ArrayList<>();
     private final List<Range> differingRanges = new ArrayList<>();
+    /** The first ID that each replica has reported, so that one that is rebuilt during the run is compared again. */
+    private final Map<String, String> replicaIds = new TreeMap<>();
+
     private int bisectionCount;
 
     GroupVerifier(
@@ -90,8 +95,8 @@ public final class GroupVerifier {
     Result compareReplicas() {
         PinnedSnapshot pinned = pinCommonSnapshot();
         UUID snapshot = requireNonNull(pinned.snapshot());
-        var subject = new VerificationCheckpoint.Subject(epochs, Set.copyOf(replicas), pinned.disks());
-        VerificationCheckpoint.Position start = checkpoint.getPosition(groupName, subject);
+        var subject = new Subject(epochs, Set.copyOf(replicas), pinned.disks());
+        Position start = findStart(snapshot, subject);
         long dataBytes = start.equalDataBytes();
         equalBytesListener.accept(dataBytes);
         for (int diskIndex = start.diskIndex(); diskIndex < pinned.disks().size(); diskIndex++) {
@@ -106,12 +111,26 @@ public final class GroupVerifier {
                     checkpoint.removePosition(groupName);
                 } else if (uncomparedReplicas.isEmpty()) {
                     checkpoint.setPosition(
-                            groupName, new VerificationCheckpoint.Position(subject, diskIndex, offset, dataBytes));
+                            groupName, new Position(subject, diskIndex, offset, dataBytes, new TreeMap<>(replicaIds)));
                 }
             }
         }
         return new Result(
                 groupName, snapshot, dataBytes, start.equalDataBytes(), differingRanges, replicas, uncomparedReplicas);
+    }
+
+    /** A digest of the last block tells whether the replicas and their disks are those that an earlier run compared. */
+    private Position findStart(UUID snapshot, Subject subject) {
+        Position stored = checkpoint.findPosition(groupName, subject);
+        if (stored != null && stored.replicaIds() != null) {
+            DiskSpec disk = subject.disks().getLast();
+            readDigests(new DigestRequest(
+                    snapshot, disk.name(), (disk.sizeBytes() - 1) / BLOCK_BYTES * BLOCK_BYTES, disk.sizeBytes(), null));
+            if (stored.replicaIds().entrySet().containsAll(replicaIds.entrySet())) {
+                return stored;
+            }
+        }
+        return new Position(subject, 0, 0, 0, null);
     }
 
     /** Also fills {@link #replicas}. */
@@ -178,8 +197,12 @@ public final class GroupVerifier {
         Map<RangeDigest, List<Replica>> digests = new LinkedHashMap<>();
         tasks.forEach((replica, task) -> {
             try {
-                digests.computeIfAbsent(BackgroundTasks.awaitResult(task), _ -> new ArrayList<>())
-                        .add(replica);
+                RangeDigest digest = BackgroundTasks.awaitResult(task);
+                if (digest.replicaId() != null) {
+                    replicaIds.putIfAbsent(replica.region() + "/" + replica.node(), digest.replicaId());
+                }
+                var content = new RangeDigest(digest.sha256(), digest.endOffset(), digest.dataBytes());
+                digests.computeIfAbsent(content, _ -> new ArrayList<>()).add(replica);
             } catch (ApiException exception) {
                 replicas.remove(replica);
                 uncomparedReplicas.add(new UncomparedReplica(

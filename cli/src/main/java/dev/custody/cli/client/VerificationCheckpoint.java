@@ -17,8 +17,17 @@ public final class VerificationCheckpoint {
     /** What was compared. A position is void once any of it has changed. */
     record Subject(Map<String, Long> epochs, Set<GroupVerifier.Replica> replicas, List<DiskSpec> disks) {}
 
-    /** The disks before {@code diskIndex} are identical, and so is that disk below {@code offsetBytes}. */
-    record Position(Subject subject, int diskIndex, long offsetBytes, long equalDataBytes) {}
+    /**
+     * The disks before {@code diskIndex} are identical, and so is that disk below {@code offsetBytes}.
+     *
+     * @param replicaIds by {@code REGION/NODE}, the IDs of the replicas that were compared; null in a file of 0.4.0
+     */
+    record Position(
+            Subject subject,
+            int diskIndex,
+            long offsetBytes,
+            long equalDataBytes,
+            @Nullable Map<String, String> replicaIds) {}
 
     private record Content(Map<String, Position> verifiedGroups) {}
 
@@ -34,9 +43,10 @@ public final class VerificationCheckpoint {
         writeFile();
     }
 
-    Position getPosition(String groupName, Subject subject) {
+    @Nullable
+    Position findPosition(String groupName, Subject subject) {
         Position position = positionsByGroup.get(groupName);
-        return position != null && position.subject().equals(subject) ? position : new Position(subject, 0, 0, 0);
+        return position != null && position.subject().equals(subject) ? position : null;
     }
 
     void setPosition(String groupName, Position position) {

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -129,11 +130,7 @@ final class BackupDeleteCommand extends BulkBackupCommand {
     private int deleteOneCopy(ClusterClient cluster, ClusterClient regions) {
         String backupId = getBackupId();
         ApiClient region = chooseRegion(regions, () -> findHolders(regions).getFirst());
-        boolean hasOtherCopy = cluster.queryRegions(other -> other.findBackup(backupId)).responses().values().stream()
-                .flatMap(Optional::stream)
-                .anyMatch(copy -> !copy.storedIn().equals(region.getRegionName())
-                        && copy.lostRanges().isEmpty()
-                        && !copy.deletionPending());
+        boolean hasOtherCopy = hasOtherCompleteCopy(cluster, region.getRegionName());
         // A retry keeps the first submission's condition, although the other copy may have come or gone since.
         boolean requiresPeerCopy =
                 conflictsWithKnownJob(region, selectCopy(hasOtherCopy)) ? !hasOtherCopy : hasOtherCopy;
@@ -146,6 +143,26 @@ final class BackupDeleteCommand extends BulkBackupCommand {
                                 ? "The other region keeps its copy."
                                 : "No other complete copy is known, and it cannot be recomputed."));
         return runJob(region, order, FollowUp.NONE);
+    }
+
+    /** A fork is part of its backup. */
+    private boolean hasOtherCompleteCopy(ClusterClient cluster, String regionName) {
+        List<BackupView> copies = findCopies(cluster, getBackupId());
+        String forkId = copies.stream()
+                .filter(copy -> copy.storedIn().equals(regionName) && copy.forkId() != null)
+                .findFirst()
+                .map(BackupView::forkId)
+                .orElse(null);
+        Predicate<BackupView> isOtherIntactCopy =
+                copy -> !copy.storedIn().equals(regionName) && copy.lostRanges().isEmpty() && !copy.deletionPending();
+        return copies.stream().anyMatch(isOtherIntactCopy)
+                && (forkId == null || findCopies(cluster, forkId).stream().anyMatch(isOtherIntactCopy));
+    }
+
+    private static List<BackupView> findCopies(ClusterClient cluster, String backupId) {
+        return cluster.queryRegions(region -> region.findBackup(backupId)).responses().values().stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     private JobTarget selectCopy(boolean requiresPeerCopy) {

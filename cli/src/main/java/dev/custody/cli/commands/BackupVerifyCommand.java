@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.cli.CommandException;
 import static java.util.stream.Collectors.joining;
 
 import dev.custody.api.model.BackupView;
@@ -20,16 +21,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "verify",
-        description = "Read every block of backups and their copies, and check it against its checksum.")
+        description = "Read every block of backups, their forks and their copies, and check it against its checksum.")
 final class BackupVerifyCommand extends BackupReadCommand {
     /** {@code complete} is false if a region did not answer, so that {@code intact} may not cover every copy. */
-    record Document(String id, boolean intact, boolean complete, List<Disk> disks) {}
+    record Document(String id, boolean intact, boolean complete, List<Disk> disks, List<Disk> forkDisks) {}
+
+    private static final String FORK_SUMMARY = " with its fork";
 
     /** {@code error} is null for an intact disk, and {@code dataBytes} for one that could not be read to its end. */
     record Disk(
@@ -61,20 +65,27 @@ final class BackupVerifyCommand extends BackupReadCommand {
         RegionResponses<BackupView> copies = reportFailures(regionFilter
                 .restrictClient(cluster)
                 .findInRegions("backup " + backupId, region -> region.findBackup(backupId)));
-        copies.responses()
-                .forEach((regionName, backup) -> disks.addAll(verifyDisks(
-                        cluster,
-                        backup,
-                        byteCount -> progress.printProgress(
-                                "%s verified in %s".formatted(Formats.formatBytes(byteCount), regionName)))));
-        boolean intact = disks.stream().allMatch(disk -> disk.error() == null);
+        List<Disk> forkDisks = new ArrayList<>();
+        copies.responses().forEach((regionName, backup) -> {
+            LongConsumer progressListener = byteCount ->
+                    progress.printProgress("%s verified in %s".formatted(Formats.formatBytes(byteCount), regionName));
+            List<Disk> copyDisks = verifyDisks(cluster, backup, progressListener);
+            disks.addAll(copyDisks);
+            forkDisks.addAll(verifyDisks(
+                    cluster,
+                    findFork(cluster, backup),
+                    byteCount -> progressListener.accept(sumDataBytes(copyDisks) + byteCount)));
+        });
+        List<Disk> allDisks = joinDisks(disks, forkDisks);
+        boolean intact = allDisks.stream().allMatch(disk -> disk.error() == null);
         Table table = new Table("REGION", "DISK", "DATA", "RESULT");
-        disks.forEach(disk -> table.addRow(
+        allDisks.forEach(disk -> table.addRow(
                 disk.region(),
                 disk.name(),
                 Formats.formatBytes(disk.dataBytes()),
                 Objects.requireNonNullElse(disk.error(), "intact")));
-        output.printResult(new Document(backupId, intact, copies.failures().isEmpty(), disks), table::formatRows);
+        output.printResult(
+                new Document(backupId, intact, copies.failures().isEmpty(), disks, forkDisks), table::formatRows);
         return intact ? ExitCode.DONE : ExitCode.ERROR;
     }
 
@@ -87,18 +98,48 @@ final class BackupVerifyCommand extends BackupReadCommand {
                                 .formatted(
                                         Names.checkId("backup", backup.id()),
                                         Names.checkName("region", backup.storedIn())));
+        BackupView fork = findFork(cluster, backup);
         if (checkpointFile != null && Files.exists(checkpointFile)) {
-            if (backup.lostRanges().isEmpty()) {
+            boolean coversFork = fork == null
+                    || (fork.lostRanges().isEmpty()
+                            && Files.readString(checkpointFile).contains(FORK_SUMMARY));
+            if (backup.lostRanges().isEmpty() && coversFork) {
                 return "skipped, verified at "
                         + Files.getLastModifiedTime(checkpointFile).toInstant().truncatedTo(ChronoUnit.SECONDS);
             }
             Files.delete(checkpointFile);
         }
-        String summary = summarizeDisks(verifyDisks(cluster, backup, progressListener));
+        List<Disk> disks = verifyDisks(cluster, backup, progressListener);
+        List<Disk> forkDisks =
+                verifyDisks(cluster, fork, byteCount -> progressListener.accept(sumDataBytes(disks) + byteCount));
+        String summary = summarizeDisks(joinDisks(disks, forkDisks)) + (fork == null ? "" : FORK_SUMMARY);
         if (checkpointFile != null) {
             Files.writeString(checkpointFile, summary + "\n");
         }
         return summary;
+    }
+
+    private static @Nullable BackupView findFork(ClusterClient cluster, BackupView backup) {
+        String forkId = backup.forkId();
+        return forkId == null
+                ? null
+                : cluster.getRegion(backup.storedIn())
+                        .findBackup(forkId)
+                        .orElseThrow(() -> new CommandException("backup %s was deleted in %s during its verification"
+                                .formatted(backup.id(), backup.storedIn())));
+    }
+
+    private static List<Disk> joinDisks(List<Disk> disks, List<Disk> forkDisks) {
+        return Stream.concat(
+                        disks.stream(),
+                        forkDisks.stream()
+                                .map(disk -> new Disk(
+                                        disk.region(),
+                                        disk.name() + " (fork)",
+                                        disk.dataBytes(),
+                                        disk.error(),
+                                        disk.lostRanges())))
+                .toList();
     }
 
     /** Throws the errors of the disks that are not intact. */
@@ -119,7 +160,11 @@ final class BackupVerifyCommand extends BackupReadCommand {
                 .sum();
     }
 
-    private List<Disk> verifyDisks(ClusterClient cluster, BackupView backup, LongConsumer totalBytesListener) {
+    private List<Disk> verifyDisks(
+            ClusterClient cluster, @Nullable BackupView backup, LongConsumer totalBytesListener) {
+        if (backup == null) {
+            return List.of();
+        }
         List<Disk> disks = new ArrayList<>();
         for (DiskSpec disk : backup.spec().listDisks()) {
             long earlierBytes = sumDataBytes(disks);

@@ -9,6 +9,7 @@ import dev.custody.api.model.SparseStreamWriter;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
+import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -67,6 +68,25 @@ class BulkBackupCommandsTest {
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
         assertThat(result.parseJson().required("complete").asBoolean()).isFalse();
+    }
+
+    @Test
+    void verifiesForkWithItsBackup() throws IOException {
+        Backup label = ApiSamples.createLabel(GOOD_ID);
+        label = label.withFork(new Backup.Fork(label.spec(), List.of("data"), null));
+        serveCopy(
+                cluster.north,
+                BackupView.describeBackup(label.describeFork(), "north", Map.of(), false, false),
+                writer -> writer.writeLostBlock(0));
+        serveCopy(cluster.north, BackupView.describeBackup(label, "north", Map.of(), false, false), _ -> {});
+
+        FakeCluster.Result result = cluster.runCommand("backup verify --region north --json " + GOOD_ID);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(result.parseJson().at("/fork_disks/0/lost_ranges")).hasSize(1);
+        assertThat(cluster.runCommand("backup verify --region north --created-by incident")
+                        .exitCode())
+                .isEqualTo(ExitCode.ERROR);
     }
 
     @Test

@@ -121,6 +121,30 @@ class GroupVerifyCommandTest {
         assertThat(file).doesNotExist();
     }
 
+    @ParameterizedTest
+    @CsvSource({"first, 4096", "second, 0"})
+    void startsAgainIfReplicaHasAnotherId(String laterId, long expectedResumedBytes, @TempDir Path directory)
+            throws IOException {
+        Path file = directory.resolve("verify.yaml");
+        setTwoBlocks(
+                "n2",
+                (node, offset) -> node.equals("n2") && offset > 0
+                        ? new ApiError(ApiError.Code.REFUSED, "not in sync")
+                        : new RangeDigest("aa", offset + 4096, 4096, node + "first"));
+        assertThat(cluster.runCommand("group verify a --checkpoint", file).exitCode())
+                .isEqualTo(ExitCode.INCOMPLETE);
+
+        setTwoBlocks(
+                "n2",
+                (node, offset) ->
+                        new RangeDigest("aa", offset + 4096, 4096, node + (node.equals("s1") ? laterId : "first")));
+        FakeCluster.Result result = cluster.runCommand("group verify a --json --checkpoint", file);
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.DONE);
+        assertThat(result.parseJson().at("/groups/0/resumed_data_bytes").asLong())
+                .isEqualTo(expectedResumedBytes);
+    }
+
     @Test
     void reportsDifferenceAgainInResumedRun(@TempDir Path directory) {
         Path file = directory.resolve("verify.yaml");

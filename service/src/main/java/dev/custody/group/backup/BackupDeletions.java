@@ -14,6 +14,7 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.CopyCapacity;
+import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.PointSchedule;
@@ -123,14 +124,16 @@ public final class BackupDeletions {
                     context.getLog().getAvailableBytes(),
                     new StateLimits(context).computeMaxIncomingSpecBytes(),
                     context.listInSyncMembers().stream().map(NodeId::name).toList());
-            return new BackupReply.CopyStatus(false, false, false, capacity);
+            return new BackupReply.CopyStatus(false, false, false, capacity, true);
         }
         boolean isDamaged = !backup.label().lostRanges().isEmpty();
+        Backup.Fork fork = backup.label().fork();
         return new BackupReply.CopyStatus(
                 !isDamaged && !backup.awaitsDeletion() && !pendingBackupIds.contains(backupId),
                 isDamaged,
                 rules.checkBackupUnused(backupId) != null,
-                null);
+                null,
+                fork == null || fork.losses() != null);
     }
 
     /** A new primary counts the timeout of an inherited vote from its own start. */
@@ -199,7 +202,9 @@ public final class BackupDeletions {
                     "{peer} did not confirm its copy of backup {backup}. Next: restore the link and repeat this command",
                     backupId);
         }
-        return peerCopy.kept()
+        StoredBackup backup = context.getProposed().findBackup(backupId);
+        boolean hasFork = backup != null && backup.label().fork() != null;
+        return peerCopy.kept() && !(hasFork && peerCopy.lacksIntactFork())
                 ? null
                 : refuse(
                         RefusalReason.NO_PEER_COPY,

@@ -435,7 +435,8 @@ public final class DeltaSender {
                 DeltaTransfer.Plan.connectSnapshots(context.getGroupId(), epoch, base, labelledTarget, peerNode),
                 startAddress,
                 rules.computePrecedence(report),
-                context.getLayers().markLostBlocks(block -> !isBranchTransfer && damage.isLostInBackup(block)),
+                context.getLayers()
+                        .markLostBlocks(block -> !isBranchTransfer && damage.isLostInRestore(base.snapshot(), block)),
                 exception -> damage.reportDamage(target.layerId(), exception));
         resumedBytes = startAddress == 0 ? 0 : report.stagedBytes();
         transfer.deductStagedBytes(resumedBytes);

@@ -3,6 +3,9 @@ package dev.custody.group.delta;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.Snapshot;
+import dev.custody.model.Backup;
 import dev.custody.model.Blocks;
 import dev.custody.storage.CacheMissException;
 import dev.custody.storage.CorruptDataException;
@@ -12,7 +15,6 @@ import dev.custody.storage.Layers.Query;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,15 +58,25 @@ final class SourceDamage {
         return isRepairExpected;
     }
 
-    /** Returns whether {@code block} is lost, and the delta's target shares it with a backup or with restored content. */
-    boolean isLostInBackup(DamagedBlocks block) {
+    /**
+     * Returns whether {@code block} is lost, and a restore in place since the delta's {@code base} took it from a backup. Any
+     * other block is a write that the standby lacks, or one that it has had intact.
+     */
+    boolean isLostInRestore(Snapshot base, DamagedBlocks block) {
         // The read may have outlasted its transfer, and the target's layer with it.
         return context.getLog().isLostOnAllReplicas(block)
                 && context.getCommitted().listRetainedLayerIds().contains(block.layerId())
                 && context.getCommitted().listBackups().stream()
-                        .flatMap(backup -> Stream.of(backup.layerId(), backup.forkLayerId()))
+                        .filter(backup -> isReplacedSince(base, backup.label()))
+                        .map(StoredBackup::forkLayerId)
                         .anyMatch(layerId -> layerId != Layers.EMPTY
                                 && isKnownUnchanged(layerId, block.layerId(), block.startAddress()));
+    }
+
+    /** A restore's backup is compared with the restored content, and has the last epoch before it. A reseed has the initial base. */
+    private static boolean isReplacedSince(Snapshot base, Backup label) {
+        return label.replacedBy() != null
+                && (base.isInitial() ? label.forkSnapshot().equals(base.id()) : base.epoch() <= label.epoch());
     }
 
     /** After a cache miss it returns false, until a lookup in the background has the answer. The transfer repeats its read. */

@@ -202,7 +202,8 @@ public final class DiskReader {
                 query,
                 _ -> {},
                 slice -> {
-                    BackupLosses.recordRead(context, attachment, query.startAddress(), slice);
+                    BackupLosses.recordRead(
+                            context, attachment, query.startAddress(), slice, baseLayerId != Layers.EMPTY);
                     respond.accept(new AllocatedData(
                             null,
                             slice.blocks(),

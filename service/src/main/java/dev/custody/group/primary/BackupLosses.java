@@ -10,7 +10,10 @@ import dev.custody.mirror.Layout;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
+import dev.custody.model.Extent;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.LostRange;
+import dev.custody.model.Names;
 import dev.custody.storage.Layers;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,21 +27,39 @@ public final class BackupLosses {
 
     private BackupLosses() {}
 
-    /** {@code slice} is what a read of the attached backup returned from {@code startAddress} on. */
+    /**
+     * {@code slice} is what a read of the attached backup or fork returned from {@code startAddress} on.
+     *
+     * @param isIncremental whether it has only the changes since another backup, and so says nothing about other blocks
+     */
     public static void recordRead(
-            PrimaryContext context, Attachment attachment, long startAddress, Layers.BlockSlice slice) {
-        StoredBackup backup =
-                attachment.backupId() == null ? null : context.getProposed().findBackup(attachment.backupId());
-        if (backup == null || context.isStopped()) {
+            PrimaryContext context,
+            Attachment attachment,
+            long startAddress,
+            Layers.BlockSlice slice,
+            boolean isIncremental) {
+        String backupId = attachment.backupId();
+        StoredBackup backup = backupId == null ? null : context.getProposed().findBackupOrFork(backupId);
+        if (backup == null
+                || context.isStopped()
+                || (Names.isForkId(backup.label().id())
+                        && context.getRegions().featureLevel() < FeatureLevels.SECOND)) {
             return;
         }
-        String diskName = backup.layout().diskNames().get(attachment.diskNumber());
-        long startOffset = Blocks.toOffset(attachment.diskNumber(), startAddress);
-        long endOffset = Blocks.toOffset(attachment.diskNumber(), slice.endAddress());
-        List<LostRange> unreadRanges = backup.label().lostRanges().stream()
-                .flatMap(range ->
-                        range.disk().equals(diskName) ? subtractRange(range, startOffset, endOffset) : Stream.of(range))
-                .toList();
+        int diskNumber = attachment.diskNumber();
+        String diskName = backup.layout().diskNames().get(diskNumber);
+        List<LostRange> unreadRanges = backup.label().lostRanges();
+        for (Extent extent : isIncremental
+                ? slice.blocks().listExtents()
+                : List.of(new Extent(startAddress, slice.endAddress(), false))) {
+            long startOffset = Blocks.toOffset(diskNumber, extent.startAddress());
+            long endOffset = Blocks.toOffset(diskNumber, extent.endAddress());
+            unreadRanges = unreadRanges.stream()
+                    .flatMap(range -> range.disk().equals(diskName)
+                            ? subtractRange(range, startOffset, endOffset)
+                            : Stream.of(range))
+                    .toList();
+        }
         List<LostRange> ranges = LostRange.mergeRanges(unreadRanges, listLostRanges(backup.layout(), slice.blocks()));
         if (!ranges.equals(backup.label().lostRanges())) {
             LOG.warn(

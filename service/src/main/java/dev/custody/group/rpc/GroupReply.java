@@ -181,7 +181,8 @@ public sealed interface GroupReply {
             @Wire(1) @Nullable DiskError error,
             @Wire(2) byte[] sha256,
             @Wire(3) long endOffset,
-            @Wire(4) long dataBytes)
+            @Wire(4) long dataBytes,
+            @Wire(20) @Nullable String replicaId)
             implements GroupReply {}
 
     /** The intact in-sync members from which a rebuild can copy. If there is none, it was refused. */

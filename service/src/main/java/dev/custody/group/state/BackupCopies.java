@@ -218,7 +218,7 @@ public final class BackupCopies {
      * Labels of earlier releases lack that finding, and only their replaced or deleted states do without the base.
      */
     private void beginIncoming(long logIndex, GroupCommand.BeginIncomingCopy begin) {
-        Backup label = begin.label().withLostRanges(List.of());
+        Backup label = begin.label().withLostRanges(List.of()).withForkLostRanges(List.of());
         boolean listsAllData = label.replacedBy() != null
                 || label.cause() == Backup.Cause.DELETE_GROUP
                 || (begin.forkLayerId() == null

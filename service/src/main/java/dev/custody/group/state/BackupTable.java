@@ -441,7 +441,11 @@ public final class BackupTable {
             case GroupCommand.SetRetention(String backupId, long retentionMillis) ->
                 retentionMillisByBackupId.put(backupId, retentionMillis);
             case GroupCommand.RecordLostRanges(String backupId, List<LostRange> ranges) ->
-                backups.computeIfPresent(backupId, (_, backup) -> backup.withLostRanges(ranges));
+                backups.computeIfPresent(
+                        Names.removeForkSuffix(backupId),
+                        (_, backup) -> Names.isForkId(backupId)
+                                ? backup.withLabel(backup.label().withForkLostRanges(ranges))
+                                : backup.withLostRanges(ranges));
             case GroupCommand.RecordFork(String backupId, Backup.Fork fork) ->
                 backups.computeIfPresent(backupId, (_, backup) -> backup.withFork(fork));
             case GroupCommand.ResetComparison(String backupId) ->

@@ -28,6 +28,11 @@ public final class RemovedDisks {
         return removal != null && !removal.wasManaged();
     }
 
+    /** Returns the log index of the last removal, or 0. */
+    public long getLastRemovalIndex() {
+        return removals.values().stream().mapToLong(Removal::logIndex).max().orElse(0);
+    }
+
     void recordRemoval(long logIndex, int diskNumber, boolean wasManaged) {
         removals.put(diskNumber, new Removal(logIndex, wasManaged));
     }

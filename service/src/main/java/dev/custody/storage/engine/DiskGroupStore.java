@@ -80,12 +80,16 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     private boolean hasLostBaseBlocks;
 
     private boolean retired;
+    private @Nullable Long copyId;
+    private boolean isCopyIdStored;
 
     DiskGroupStore(StorageContext context, ShardServices shard, GroupImage image, byte[] encodedImage) {
         this.context = context;
         this.shard = shard;
         this.encodedImage = encodedImage;
         groupId = image.groupId();
+        copyId = image.copyId();
+        isCopyIdStored = copyId != null;
         appliedIndex = image.appliedIndex();
         loadedAppliedIndex = appliedIndex;
         loadedMachineState = image.machineState();
@@ -212,6 +216,18 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     @Override
     public void verifyRanges(List<AddressRange> ranges, Consumer<List<AddressRange>> onDamagedRanges) {
         context.loop().execute(new RangeVerification(context, this, ranges, onDamagedRanges)::verifyNextStripe);
+    }
+
+    @Override
+    public long getCopyId(boolean isStored) {
+        if (copyId == null) {
+            copyId = context.loop().getRandom().nextLong();
+        }
+        if (isStored && !isCopyIdStored) {
+            isCopyIdStored = true;
+            markDirty();
+        }
+        return copyId;
     }
 
     @Override
@@ -426,7 +442,8 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
                 log.captureLog(exportedIndex, shortage),
                 !holeCheck.isPending(),
                 history,
-                staging.getStagedCopy());
+                staging.getStagedCopy(),
+                isCopyIdStored ? copyId : null);
     }
 
     void completeCheckpoint(GroupCheckpoint.Result result) {

@@ -25,7 +25,8 @@ record GroupCheckpoint(
         DiskGroupLog.Capture log,
         boolean holesVerified,
         @Nullable ChangeHistory changeHistory,
-        @Nullable StagedCopy stagedCopy) {
+        @Nullable StagedCopy stagedCopy,
+        @Nullable Long copyId) {
     /** {@code fileNames} are those of {@code image}. */
     record Result(GroupCheckpoint capture, GroupImage image, byte[] encodedImage, List<String> fileNames) {}
 
@@ -60,7 +61,8 @@ record GroupCheckpoint(
                 null,
                 holesVerified,
                 changeHistory == null ? null : changeHistory.writeIntervals(context, memtables, changeFile),
-                stagedCopy);
+                stagedCopy,
+                copyId);
         return new Result(this, image, image.encode(), image.listFiles());
     }
 }

@@ -30,7 +30,8 @@ record GroupImage(
         @Stored("unverifiedTailAddresses") @Nullable List<Long> unverifiedTailAddresses,
         @Stored("holesVerified") boolean holesVerified,
         @Stored("changeHistory") @Nullable ChangeHistory changeHistory,
-        @Stored("stagedCopy") @Nullable StagedCopy stagedCopy) {
+        @Stored("stagedCopy") @Nullable StagedCopy stagedCopy,
+        @Stored("copyId") @Nullable Long copyId) {
     private static final Cbor CBOR = new Cbor(List.of());
 
     GroupImage(
@@ -41,7 +42,7 @@ record GroupImage(
             List<LayerImage> layers,
             LogImage log,
             boolean holesVerified) {
-        this(groupId, appliedIndex, machineState, base, layers, log, null, holesVerified, null, null);
+        this(groupId, appliedIndex, machineState, base, layers, log, null, holesVerified, null, null, null);
     }
 
     /** For a replica whose blocks were all written by this release. */
@@ -70,7 +71,8 @@ record GroupImage(
                 null,
                 holesVerified,
                 changeHistory,
-                replayedCopy);
+                replayedCopy,
+                copyId);
     }
 
     byte[] encode() {
