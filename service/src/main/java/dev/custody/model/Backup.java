@@ -385,7 +385,13 @@ public record Backup(
     }
 
     public Backup withForkLostRanges(List<LostRange> ranges) {
-        return fork == null ? this : withFork(new Fork(fork.spec(), fork.diskNames(), fork.lineage(), ranges.isEmpty() ? null : new Fork.Losses(ranges)));
+        return fork == null
+                ? this
+                : withFork(new Fork(
+                        fork.spec(),
+                        fork.diskNames(),
+                        fork.lineage(),
+                        ranges.isEmpty() ? null : new Fork.Losses(ranges)));
     }
 
     public Backup withSpec(GroupSpec newSpec) {

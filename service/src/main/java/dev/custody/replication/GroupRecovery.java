@@ -97,7 +97,23 @@ public final class GroupRecovery {
         }
         List<String> emptiedNames = listNames(copies, copy -> !Placements.isInSyncCopy(placement, copy.log()));
         boolean isStalled = !hasRunningMember && reports.size() - emptiedNames.size() < Placements.MIN_COPY_COUNT;
-        return isStalled ? emptiedNames : List.of();
+        return isStalled ? omitNewestCopy(copies, emptiedNames) : List.of();
+    }
+
+    /** A copy whose log ends at an unreadable sector is incomplete, and may still be the one from which to continue. */
+    private static List<String> omitNewestCopy(Collection<CopyReport> copies, List<String> emptiedNames) {
+        if (emptiedNames.size() < 2) {
+            return emptiedNames;
+        }
+        CopyReport newest = Collections.max(
+                copies,
+                Comparator.comparing((CopyReport copy) -> copy.log().getLastPosition())
+                        .thenComparing(
+                                copy -> !emptiedNames.contains(copy.node().name())));
+        return emptiedNames.stream()
+                .filter(name -> newest.log().lastIndex() == 0
+                        || !name.equals(newest.node().name()))
+                .toList();
     }
 
     private static List<String> listNames(Collection<CopyReport> copies, Predicate<CopyReport> filter) {

@@ -92,7 +92,16 @@ final class LogComparison {
             } else {
                 proposeTerm(findHighestTerm());
             }
+        } else if (isStalled()) {
+            replica.getGapFiller()
+                    .requestEntries(
+                            candidates.values().stream().map(CopyReport::node).toList());
         }
+    }
+
+    /** Returns whether all members have reported, and only an operator's recovery can continue the group. */
+    boolean isStalled() {
+        return hasEnoughReports() && !hasEnoughCopies();
     }
 
     void receiveReport(NodeId sender, LogReport report) {

@@ -27,6 +27,7 @@ final class Replica {
     private final CopyGuard guard;
     private final HoleVerifier holeVerifier;
     private final DamageVerifier damageVerifier;
+    private final GapFiller gapFiller;
     private boolean closed;
     private LocalCopy copy;
     private Placement placement;
@@ -48,6 +49,7 @@ final class Replica {
         guard = new CopyGuard(context, this);
         holeVerifier = new HoleVerifier(context, this, reconcileTask::scheduleRun);
         damageVerifier = new DamageVerifier(context, this);
+        gapFiller = new GapFiller(context, this);
     }
 
     UUID getGroupId() {
@@ -64,6 +66,14 @@ final class Replica {
 
     BlockRepairer getRepairer() {
         return repairer;
+    }
+
+    GapFiller getGapFiller() {
+        return gapFiller;
+    }
+
+    boolean isComparisonStalled() {
+        return comparison != null && pendingProposal == null && comparison.isStalled();
     }
 
     HoleVerifier getHoleVerifier() {

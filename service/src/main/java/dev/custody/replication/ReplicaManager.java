@@ -4,6 +4,8 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
+import dev.custody.replication.ReplicationMessage.Continuation;
+import dev.custody.replication.ReplicationMessage.ContinuationRequest;
 import dev.custody.replication.ReplicationMessage.CopyAnswer;
 import dev.custody.replication.ReplicationMessage.CopyQuery;
 import dev.custody.replication.ReplicationMessage.EncodedPayload;
@@ -316,6 +318,11 @@ public final class ReplicaManager {
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveRefusal(sender, refusal.range()));
             case RepairDelay delay ->
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveDelay(delay.range()));
+            case ContinuationRequest request ->
+                runOnReplica(groupId, replica -> replica.getGapFiller().answerRequest(sender, request));
+            case Continuation reply ->
+                runOnReplica(groupId, replica -> replica.getGapFiller().appendEntries(reply));
+
             case ExtentRequest request ->
                 runOnReplica(groupId, replica -> replica.getHoleVerifier().answerRequest(sender, request));
             case ExtentReply reply ->

@@ -262,6 +262,22 @@ public sealed interface ReplicationMessage extends Message {
     @Wire(22)
     record RepairRefusal(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range) implements ReplicaMessage {}
 
+    /** Asks for the entries that follow {@code last} in its term. It is sent from feature level 2 on. */
+    @Wire(171)
+    record ContinuationRequest(
+            @Wire(1) UUID groupId, @Wire(2) LogPosition last) implements ReplicaMessage {}
+
+    @Wire(172)
+    record Continuation(
+            @Wire(1) UUID groupId,
+            @Wire(2) LogPosition last,
+            @Wire(3) List<LogEntry> entries) implements ReplicaMessage {
+        @Override
+        public Flow getFlow() {
+            return new Flow(TrafficClass.RECOVERY, groupId);
+        }
+    }
+
     /** The sender's disk is still reading {@code range} for an earlier request. */
     @Wire(222)
     record RepairDelay(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range) implements ReplicaMessage {}

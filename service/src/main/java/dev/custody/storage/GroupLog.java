@@ -1,6 +1,7 @@
 package dev.custody.storage;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.LogPosition;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -48,6 +49,12 @@ public interface GroupLog {
 
     /** Returns whether a start could not read a part of the shared log that may hold later entries of this group. */
     boolean mayLackEntries();
+
+    /**
+     * Reads some consecutive entries that follow {@code last} in its term, from the log or from beyond its gap. It passes on
+     * none if it has none that is readable, and never inside this call.
+     */
+    void readContinuation(LogPosition last, Consumer<List<LogEntry>> onEntries);
 
     /** Ends {@link #mayLackEntries}, because the log has every entry that counts. A crash soon after the call may undo it. */
     void confirmEnd();

@@ -296,7 +296,7 @@ class RepairTest extends GroupFixture {
         runForSeconds(30);
         region.commitWrites(groupId, 1);
         cutPower("n1", "n2", "n3");
-        Stream.of("n1", "n2", "n3").forEach(this::breakLastSegment);
+        Stream.of("n1", "n2", "n3").forEach(name -> breakLastSegment(name, 0));
         startNodes("n1", "n2", "n3");
         runForSeconds(5);
         assertGroupStallsForSeconds(30);
@@ -308,11 +308,30 @@ class RepairTest extends GroupFixture {
     }
 
     @Test
+    void replicasFillEachOthersGapsBeforeRecovery() {
+        runForSeconds(30);
+        List<String> nodeNames = List.of("n1", "n2", "n3");
+        region.commitWrites(groupId, 7);
+        cutPower("n1", "n2", "n3");
+        for (int index = 0; index < nodeNames.size(); index++) {
+            breakLastSegment(nodeNames.get(index), (1 + 2L * index) * Blocks.BLOCK_BYTES);
+        }
+        startNodes("n1", "n2", "n3");
+        runForSeconds(10);
+
+        List<String> lostNames =
+                GroupRecovery.listEmptiedMembers(getPlacement(), region.surveyCopies(getPlacement(), nodeNames));
+        assertEquals(2, lostNames.size());
+        recoverGroup(Set.copyOf(lostNames), true);
+        assertGroupConvergesWith(10);
+    }
+
+    @Test
     void replicaThatCannotReadEndOfLogCatchesUp() {
         runForSeconds(30);
         region.commitWrites(groupId, 1);
         cutPower("n1", "n2", "n3");
-        breakLastSegment("n1");
+        breakLastSegment("n1", 0);
         var recorder = new MessageRecorder(region.getFabric());
         startNodes("n1", "n2", "n3");
 
@@ -461,14 +480,14 @@ class RepairTest extends GroupFixture {
                 .getLog();
     }
 
-    private void breakLastSegment(String nodeName) {
+    private void breakLastSegment(String nodeName, long position) {
         InMemoryVolume volume = region.getNode(nodeName).getVolume();
         volume.breakSector(
                 volume.listFiles().stream()
                         .filter(FileKind.SEGMENT::matchesName)
                         .max(Comparator.comparingLong(FileKind::parseNumber))
                         .orElseThrow(),
-                0);
+                position);
     }
 
     private static boolean hasSentFullCopy(MessageRecorder recorder) {

@@ -26,6 +26,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.LogPosition;
 import dev.custody.model.Reprotection;
 import dev.custody.model.ServerAction;
 import dev.custody.model.ServerCondition;
@@ -40,6 +41,7 @@ import dev.custody.servers.ServerMessage;
 import dev.custody.simulator.MessageSamples;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.HoleCheck;
+import dev.custody.storage.LogEntry;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -150,6 +152,9 @@ final class MessageFuzzTest {
                                         List.of(new Extent(1, 2, false)))),
                         new ReplicationMessage.RepairDelay(id, range),
                         new ReplicationMessage.HandoverRequest(id, 1),
+                        new ReplicationMessage.ContinuationRequest(id, new LogPosition(1, 2)),
+                        new ReplicationMessage.Continuation(
+                                id, new LogPosition(1, 2), List.of(new LogEntry(1, 3, new byte[] {1}, null))),
                         new GroupMessage.Call(
                                 id,
                                 1,

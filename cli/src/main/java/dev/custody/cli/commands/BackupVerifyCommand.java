@@ -1,9 +1,9 @@
 package dev.custody.cli.commands;
 
-import dev.custody.cli.CommandException;
 import static java.util.stream.Collectors.joining;
 
 import dev.custody.api.model.BackupView;
+import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ApiClient;

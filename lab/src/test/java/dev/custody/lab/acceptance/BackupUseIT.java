@@ -70,8 +70,11 @@ class BackupUseIT {
                         .asLong())
                 .isEqualTo(2L * DIVERGED_BYTES + 4 * KIB);
         JsonNode verification = CLUSTER.runCustodyJson("backup", "verify", backupId);
-        assertThat(verification.findValuesAsText("region")).containsExactly(NORTH, SOUTH);
-        assertThat(verification.findValues("data_bytes")).allMatch(bytes -> bytes.asLong() == SHARED_BYTES + 4 * KIB);
+        assertThat(verification.required("disks").findValuesAsText("region")).containsExactly(NORTH, SOUTH);
+        assertThat(verification.required("fork_disks").findValuesAsText("region"))
+                .contains(NORTH);
+        assertThat(verification.required("disks").findValues("data_bytes"))
+                .allMatch(bytes -> bytes.asLong() == SHARED_BYTES + 4 * KIB);
         new Operator(CLUSTER, "undone").waitFor("mirrored");
         CLUSTER.runCustody("group", "verify", "undone").assertSuccess();
 

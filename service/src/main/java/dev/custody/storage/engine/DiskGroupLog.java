@@ -3,6 +3,7 @@ package dev.custody.storage.engine;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.model.BlockBatch;
+import dev.custody.model.LogPosition;
 import dev.custody.runtime.Failpoint;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.GroupLog;
@@ -112,6 +113,7 @@ final class DiskGroupLog implements GroupLog {
     private long lastIndex;
     private @Nullable LogGap gap;
     private final Checkpointer checkpointer;
+    private final LogContinuations continuations;
 
     /** The entries that wait for a bulk write, by index. They take precedence over {@link #locations}. */
     private final NavigableMap<Long, UnloggedEntry> unloggedEntries = new TreeMap<>();
@@ -133,6 +135,7 @@ final class DiskGroupLog implements GroupLog {
         writeAheadLog = shard.writeAheadLog();
         cache = shard.entryCache();
         locations = new LogIndex(image);
+        continuations = new LogContinuations(context, group.getGroupId(), locations);
         checkpointer = shard.checkpointer();
         gap = image.gap();
         retainedIndex = image.retainedIndex();
@@ -272,9 +275,15 @@ final class DiskGroupLog implements GroupLog {
     }
 
     @Override
+    public void readContinuation(LogPosition last, Consumer<List<LogEntry>> onEntries) {
+        continuations.readContinuation(last, onEntries);
+    }
+
+    @Override
     public void confirmEnd() {
         if (gap != null) {
             gap = null;
+            continuations.clearEntries();
             group.markDirty();
             checkpointer.requestCheckpoint();
         }
@@ -326,6 +335,10 @@ final class DiskGroupLog implements GroupLog {
         }
         loggedReplicaState = replicaState;
         lastIndex = locations.getLastIndex();
+    }
+
+    LogContinuations getContinuations() {
+        return continuations;
     }
 
     @Nullable

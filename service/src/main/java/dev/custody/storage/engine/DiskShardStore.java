@@ -76,11 +76,14 @@ public final class DiskShardStore implements ShardStore {
             return store.finishRecovery(manifest);
         }
         replayedManifest.writeDurably(volume);
-        return new DiskShardStore(
-                        StorageContext.create(loop, volume, options, activity.getSpaceLedger()),
-                        replayedManifest,
-                        activity)
-                .finishRecovery(replayedManifest);
+        var successor = new DiskShardStore(
+                StorageContext.create(loop, volume, options, activity.getSpaceLedger()), replayedManifest, activity);
+        store.groups.forEach((groupId, group) -> successor
+                .getOrCreateGroup(groupId)
+                .getLog()
+                .getContinuations()
+                .addEntries(group.getLog().getContinuations()));
+        return successor.finishRecovery(replayedManifest);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.custody.model.LogPosition;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.file.FileKind;
 import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.log.BulkFiles;
 import dev.custody.storage.log.EntryLocation;
 import dev.custody.storage.log.LogGap;
 import dev.custody.storage.log.LogRecord;
@@ -167,6 +168,19 @@ final class LogReplay {
                 && (last.index() == 0 || header.term() == last.term());
     }
 
+    private void keepEntryBeyondGap(RecordHeader header, EntryLocation location, byte[] payload) {
+        DiskGroupStore group = groups.get(header.groupId());
+        if (group != null && isEntry(header)) {
+            group.getLog()
+                    .getContinuations()
+                    .addEntry(
+                            header.index(),
+                            header.type().isLoggedEntry()
+                                    ? location
+                                    : BulkFiles.decodeReference(header.term(), payload));
+        }
+    }
+
     private final class FirstPass implements SegmentRecovery.RecordHandler {
         /** For each group that may lack records, where they start. */
         final Map<UUID, RecordPosition> gapPositions = new HashMap<>();
@@ -215,6 +229,8 @@ final class LogReplay {
             }
             if (!gapPositions.containsKey(groupId) || header.type() == LogRecord.Type.REPLICA_STATE) {
                 target.replayRecord(header, location, payload);
+            } else {
+                keepEntryBeyondGap(header, location, payload);
             }
         }
     }
@@ -253,6 +269,8 @@ final class LogReplay {
             } else if (!gapPositions.containsKey(groupId)
                     && (isEntry(header) || header.type() == LogRecord.Type.TRUNCATE_AFTER)) {
                 target.replayRecord(header, location, payload);
+            } else {
+                keepEntryBeyondGap(header, location, payload);
             }
         }
     }

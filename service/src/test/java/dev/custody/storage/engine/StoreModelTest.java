@@ -15,6 +15,7 @@ import dev.custody.storage.ReplicaHeader.LayerLink;
 import dev.custody.storage.ReplicaImport;
 import dev.custody.storage.ShardStore;
 import dev.custody.storage.StorageOptions;
+import dev.custody.storage.file.FileKind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,11 +66,16 @@ class StoreModelTest {
     private Transfer transfer;
     private long operationCount;
     private boolean hasFoldTargets;
+    private boolean hasReadErrors;
     private long foldTargetId = Layers.EMPTY;
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("custody.firstSeed", 0);
         return LongStream.range(firstSeed, firstSeed + Long.getLong("custody.seedCount", 60));
+    }
+
+    static LongStream listSomeSeeds() {
+        return listSeeds().filter(seed -> seed % 5 == 0);
     }
 
     static LongStream listFewSeeds() {
@@ -130,6 +136,39 @@ class StoreModelTest {
                         .getFirst()
                         .layerId();
                 scheduler.runFor(Duration.ofMillis(random.nextInt(100)));
+            }
+        });
+    }
+
+    /** Some files are unreadable while only rewrites and checkpoints run. */
+    @ParameterizedTest
+    @MethodSource("listSomeSeeds")
+    void matchesReferenceAfterReadErrors(long seed) {
+        hasReadErrors = true;
+        hasFoldTargets = seed % 2 == 0;
+        UUID groupId = GROUP_IDS.getFirst();
+        runOperations(seed, () -> {
+            if (random.nextInt(12) > 0) {
+                runRandomOperation(groupId);
+                return;
+            }
+            // The background reads of the last check end first.
+            scheduler.runFor(Duration.ofSeconds(20));
+            for (int remaining = random.nextInt(8); remaining > 0; remaining--) {
+                appendEntry(
+                        groupId, workload.createEntry(getExpectedLog(groupId).entries()));
+                commitEntries(openGroup(groupId));
+            }
+            List<LayerLink> links =
+                    ((DiskGroupStore) openGroup(groupId)).getTree().listLinks();
+            foldTargetId = workload.chooseFrom(links).layerId();
+            long failingRemainder = random.nextInt(4);
+            volume.setReadErrors(name -> FileKind.parseNumber(name) % 3 != failingRemainder
+                    && (failingRemainder == 0 || !FileKind.INDEX.matchesName(name)));
+            try {
+                scheduler.runFor(Duration.ofMillis(random.nextInt(15_000)));
+            } finally {
+                volume.setReadErrors(_ -> false);
             }
         });
     }
@@ -283,7 +322,9 @@ class StoreModelTest {
             }
         }
         store.setDamageListener((_, damage) -> {
-            throw new AssertionError("an intact volume was reported as damaged", damage);
+            if (!hasReadErrors) {
+                throw new AssertionError("an intact volume was reported as damaged", damage);
+            }
         });
         for (UUID groupId : store.listGroups()) {
             GroupStore group = store.openGroup(groupId);
