@@ -4,6 +4,7 @@ import dev.custody.control.ensemble.RecoveryIds;
 import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState.Phase;
+import dev.custody.replication.GroupRecovery;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -220,14 +221,13 @@ final class GroupCreator {
     /** The catalog may have lost an earlier placement of the same name. If a node has reported such a copy, all nodes are awaited. */
     private Placement applyGeneration(Placement placement, Phase phase) {
         long generation = fence.getGeneration();
-        boolean isForgotten =
-                !UnlistedCopies.listHolders(caches, placement.groupName()).isEmpty();
-        return generation == 0 && !isForgotten
+        if (!UnlistedCopies.listHolders(caches, placement.groupName()).isEmpty()) {
+            return GroupRecovery.markForgotten(placement, generation);
+        }
+        return generation == 0
                 ? placement
-                : placement.withRecovery(placement
-                        .recovery()
-                        .startGeneration(generation)
-                        .withPhase(isForgotten ? Phase.REGION_RECOVERED : phase));
+                : placement.withRecovery(
+                        placement.recovery().startGeneration(generation).withPhase(phase));
     }
 
     private void checkRegionCanHoldGroups() {

@@ -1,5 +1,6 @@
 package dev.custody.replication;
 
+import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
 import dev.custody.model.RecoveryState;
@@ -55,6 +56,15 @@ public final class GroupRecovery {
                 Placements.raiseToGeneration(marked, placement.term()) + 1,
                 placement.primary(),
                 Placements.createUnverifiedMembers(Placements.listNames(placement.inSync())));
+    }
+
+    /**
+     * Makes the new placement of a group that the catalog has forgotten wait for all nodes. Its in-sync set is unknown, so it
+     * continues from any newest copy, as after an accepted loss of data.
+     */
+    public static Placement markForgotten(Placement placement, long generation) {
+        return placement.withRecovery(
+                placement.recovery().startGeneration(generation).withAcceptedPosition(new LogPosition(0, 0)));
     }
 
     /** Lists the nodes that a group needs if none of its members is running. */
@@ -179,7 +189,7 @@ public final class GroupRecovery {
                 .filter(name -> reports.containsKey(name)
                         && Placements.isInSyncCopy(placement, reports.get(name).log()))
                 .toList();
-        boolean risksDataLoss = intactMembers.size() < Placements.MIN_COPY_COUNT;
+        boolean risksDataLoss = Placements.isForgotten(placement) || intactMembers.size() < Placements.MIN_COPY_COUNT;
         // Without an in-sync copy, the newest one may be that of a former replica.
         Stream<String> formerReplicas =
                 placement.formerReplicas().stream().filter(name -> intactMembers.isEmpty() && !isJustGivenUp(name));

@@ -257,6 +257,8 @@ final class LogComparison {
             // The other members may have left the in-sync set in a change that the region recovery lost.
             recovery = recovery.withAcceptedPosition(lastPosition);
         }
-        replica.proposePlacement(Placements.replaceTerm(placement.withRecovery(recovery), term, winner, inSync));
+        Placement proposal = Placements.replaceTerm(placement.withRecovery(recovery), term, winner, inSync);
+        replica.proposePlacement(
+                Placements.isForgotten(placement) && !isNewGroup() ? proposal.markLossyRecovery() : proposal);
     }
 }

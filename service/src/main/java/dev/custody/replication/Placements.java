@@ -85,6 +85,11 @@ final class Placements {
         return raiseToGeneration(placement, highestTerm) + 1 + (winner.bootId() & TERM_OFFSET_MASK);
     }
 
+    /** See {@link GroupRecovery#markForgotten}. It is true until the placement's first term. */
+    static boolean isForgotten(Placement placement) {
+        return placement.term() == 0 && placement.recovery().acceptedPosition() != null;
+    }
+
     /** Returns whether no earlier primary can have served: the term began with empty logs, and without a recovery. */
     static boolean isFirstTerm(Placement placement) {
         return placement

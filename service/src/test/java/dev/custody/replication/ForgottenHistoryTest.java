@@ -134,6 +134,22 @@ class ForgottenHistoryTest extends GroupFixture {
                 .isEmpty();
     }
 
+    @Test
+    void continuesForgottenGroupFromUnlistedCopyAndFencesItsWriters() {
+        String groupName = getPlacement().groupName();
+        wipeFirstTwoNodes();
+        region.getCatalog().forgetPlacement(groupId);
+        region.getCatalog().createPlacement(groupName, List.of("n1", "n2", "n4"));
+        region.getCatalog().compareAndSet(GroupRecovery.markForgotten(getPlacement(), 0));
+
+        startNodes("n1", "n2", "n4", "n5");
+        assertGroupStallsForSeconds(20);
+        startNodes("n3");
+
+        assertGroupConvergesWith(3);
+        assertThat(getPlacement().recoveryTerm()).isPositive();
+    }
+
     /** Stores the placement that release 0.4.0 chose for a new group. */
     private UUID startGroupInTermOne(List<String> replicas) {
         UUID newId = region.getCatalog().createPlacement("earlier", replicas);

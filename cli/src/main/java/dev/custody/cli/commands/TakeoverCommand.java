@@ -1,5 +1,7 @@
 package dev.custody.cli.commands;
 
+import dev.custody.cli.CommandException;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.model.JobAction;
 import java.util.UUID;
@@ -22,7 +24,11 @@ final class TakeoverCommand extends JobSubmitCommand {
         if (force) {
             warnOfReplacement(cluster);
         }
-        return runCustodyJob(cluster, regionName, createOrder(JobAction.TAKEOVER, force));
+        try {
+            return runCustodyJob(cluster, regionName, createOrder(JobAction.TAKEOVER, force));
+        } catch (ApiException exception) {
+            throw CommandException.convertRefusal(exception);
+        }
     }
 
     private void warnOfReplacement(ClusterClient cluster) {

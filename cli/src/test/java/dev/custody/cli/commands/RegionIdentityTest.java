@@ -195,4 +195,15 @@ class RegionIdentityTest {
                         false,
                         null));
     }
+
+    @Test
+    void reportsTakeoverThatReplacedRegionRefusesWithRefusalExitCode() {
+        cluster.south.crashNode();
+        cluster.north.setHandler("/v1/jobs", _ -> new ApiError(ApiError.Code.REFUSED, "its peer has replaced it"));
+
+        FakeCluster.Result result = cluster.runCommand("takeover orders --region north");
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(ExitCode.REFUSED);
+        assertThat(result.stderr()).contains("its peer has replaced it");
+    }
 }
