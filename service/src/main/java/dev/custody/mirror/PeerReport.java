@@ -2,6 +2,7 @@ package dev.custody.mirror;
 
 import dev.custody.custody.PeerRecord;
 import dev.custody.mirror.link.DeltaBacklog;
+import dev.custody.model.AbortedFailover;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RegionHosts;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateUsage that of the fullest shard among the sender's replicas; null while all have ample room
  * @param isTakeoverPending whether the sender, a standby, has had no answer for half of its automatic takeover's period
  * @param lacksPoint whether the sender, a standby, does not store the newest recovery point from which its snapshot descends
+ * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -55,7 +57,8 @@ public record PeerReport(
         @Wire(32) StateBudget.@Nullable Usage stateUsage,
         @Wire(40) boolean isTakeoverPending,
         @Wire(500) @Nullable RecoveryTimeline timeline,
-        @Wire(70) boolean lacksPoint) {
+        @Wire(70) boolean lacksPoint,
+        @Wire(501) @Nullable AbortedFailover abortedFailover) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -83,6 +86,7 @@ public record PeerReport(
                 stateUsage,
                 isTakeoverPending,
                 timeline,
-                lacksPoint);
+                lacksPoint,
+                abortedFailover);
     }
 }

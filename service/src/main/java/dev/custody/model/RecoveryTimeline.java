@@ -45,6 +45,13 @@ public record RecoveryTimeline(
         private static final int MAX_NOTE_COUNT = 4;
         private static final int MAX_NOTE_LENGTH = 400;
 
+        /** Begins the note of a start by force. It is stored, and is that start's only mark. */
+        public static final String FORCE_NOTE_PREFIX = "started without waiting for ";
+
+        public boolean wasForced() {
+            return notes.stream().anyMatch(note -> note.startsWith(FORCE_NOTE_PREFIX));
+        }
+
         public Startup withStart(long timeMillis) {
             return new Startup(timeMillis, readyMillis, pendingHooks, notes, hostsDigest);
         }

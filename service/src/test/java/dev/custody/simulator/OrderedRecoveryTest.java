@@ -537,6 +537,103 @@ class OrderedRecoveryTest {
                 .noneMatch(run -> run.event().hosts().containsValue(idleHost));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void startsInOrderAfterAPowerLoss(long seed) {
+        createTiers(seed);
+        runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+
+        cutPower();
+
+        awaitReadiness(WEB);
+        assertStartOrder("");
+    }
+
+    @Test
+    void namesTheDependencyThatBlocksARestartAndStartsOnRequest() {
+        createTiers(1);
+        runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+        brokenGroups.add(DIRECTORY);
+
+        cutPower();
+        pair.scheduler.runFor(READY_TIMEOUT.plusSeconds(20));
+
+        assertThat(getCondition(WEB).formatText())
+                .contains("blocked (start_after %s -> %s".formatted(DATABASE, DIRECTORY));
+        runJob(pair.south, JobAction.START_SERVERS, true, List.of(DATABASE));
+        awaitReadiness(WEB);
+    }
+
+    @Test
+    void restartsACrashedServerUnderANewPrimaryDespiteAFailedDependency() {
+        createTiers(1);
+        runJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+        brokenGroups.add(DATABASE);
+        pair.restartRegion(pair.south, _ -> {});
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        killServers(Set.of(WEB));
+
+        awaitReadiness(WEB);
+    }
+
+    @Test
+    void interruptsTheDependenciesOfAnInterruptedGroup() {
+        createTiers(1);
+        delayStop(WEB, Duration.ofSeconds(30));
+        String requestId = submitJob(pair.north, JobAction.FAILOVER, false, ALL_GROUPS);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        pair.restartRegion(pair.north, _ -> {});
+
+        Map<String, CommandResult> results = awaitJob(pair.north, requestId);
+        assertThat(List.of(WEB, DATABASE, DIRECTORY))
+                .allMatch(name -> results.get(name).outcome() == Outcome.INTERRUPTED);
+        assertThat(stops).extracting(Step::group).doesNotContain(DATABASE, DIRECTORY);
+    }
+
+    @Test
+    void startsOnceTheFailoverOfItsDependencyIsRefused() {
+        createTiers(1);
+        delayStop(WEB, Duration.ofSeconds(15));
+        String requestId = submitJob(pair.north, JobAction.FAILOVER, false, List.of(DATABASE, WEB));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        runJob(pair.north, JobAction.PAUSE_MIRROR, false, List.of(DATABASE));
+
+        pair.scheduler.runFor(Duration.ofSeconds(25));
+
+        assertThat(listStarts(WEB)).hasSize(1);
+        assertThat(awaitJob(pair.north, requestId).get(DATABASE).reason()).isEqualTo(RefusalReason.NOT_PROTECTED);
+    }
+
+    @Test
+    void restoresADeletedGroupWithItsDependencies() {
+        createTiers(1);
+        String backupId = runJob(pair.north, JobAction.DELETE_GROUP, false, List.of(WEB))
+                .get(WEB)
+                .backupId();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        pair.north.runJob(WEB, JobAction.RESTORE_AS_GROUP, false, new JobTarget(backupId, WEB, true));
+
+        assertThat(pair.north.awaitDetail(WEB).spec().startAfter()).containsExactly(DATABASE);
+    }
+
+    /** Ends all nodes and servers of south, and starts the nodes again. */
+    private void cutPower() {
+        starts.clear();
+        pair.restartRegion(pair.south, _ -> killServers(Set.copyOf(ALL_GROUPS)));
+    }
+
+    private void killServers(Set<String> groupNames) {
+        hostsByRegion
+                .get("south")
+                .values()
+                .forEach(host -> host.listAdoptedInstances().stream()
+                        .filter(instance -> groupNames.contains(instance.groupName()))
+                        .forEach(host::killInstance));
+    }
+
     /** The group's servers in north exit {@code stopDuration} after their signal, and all others at once. */
     private void delayStop(String groupName, Duration stopDuration) {
         hostsByRegion.get("north").values().forEach(host -> {

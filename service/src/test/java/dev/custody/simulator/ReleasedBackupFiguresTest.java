@@ -142,7 +142,8 @@ final class ReleasedBackupFiguresTest {
                 null,
                 false,
                 null,
-                false);
+                false,
+                null);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);
         Delta delta = Delta.identifyBackupCopy(baseId, copyId);

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * dispatched in a term that is about to end. A command is sent once, after its dispatch is in the log; if the answer is
  * lost, the attempt is aborted.
  *
- * <p>In a job that stops servers, a group stays queued until its dependants have stopped theirs.
+ * <p>In a job that stops servers, a group stays queued until its dependants have stopped theirs. If one of them is interrupted,
+ * so is the group, and a repeated command stops both in order.
  */
 final class JobRunner {
     static final int WINDOW_SIZE = 512;
@@ -275,6 +276,12 @@ final class JobRunner {
         });
     }
 
+    private boolean hasInterruptedDependant(Job storedJob, int groupIndex) {
+        return listDependants(storedJob, groupIndex).stream()
+                .map(dependantIndex -> findResult(storedJob, dependantIndex))
+                .anyMatch(result -> result != null && result.outcome() == Outcome.INTERRUPTED);
+    }
+
     private static boolean hasTimedOut(@Nullable Task task, long nowMillis) {
         return task != null
                 && task.phase != Phase.AWAITING_SERVERS
@@ -349,7 +356,7 @@ final class JobRunner {
             }
         } else if (group.generation() < generation
                 || group.cancelRequested()
-                || (task.commandSent && task.phase == Phase.IDLE)) {
+                || (task.commandSent ? task.phase == Phase.IDLE : hasInterruptedDependant(storedJob, groupIndex))) {
             callGroup(
                     groupName,
                     task,

@@ -238,7 +238,7 @@ public final class CloneSource {
                 clone.backupId(),
                 new Layout(
                                 source.withServers(clone.groupName(), servers)
-                                        .withStartAfter(listDrillDependencies(clone)),
+                                        .withStartAfter(listDependencies(clone, source)),
                                 layout.diskNames())
                         .withIncompleteDisks(layout.listIncompleteDisks()),
                 dryRun,
@@ -251,9 +251,14 @@ public final class CloneSource {
     }
 
     /** A drill waits only for the other drills of its job, and never for a production group. */
-    private List<String> listDrillDependencies(BackupTable.Clone clone) {
+    private List<String> listDependencies(BackupTable.Clone clone, GroupSpec source) {
+        if (!Names.isDrillName(clone.groupName())) {
+            return source.startAfter().stream()
+                    .filter(name -> !name.equals(clone.groupName()))
+                    .toList();
+        }
         RecoveryTimeline timeline = context.getCommitted().getTimelines().findLatest(clone.requestId());
-        return timeline == null || !Names.isDrillName(clone.groupName())
+        return timeline == null
                 ? List.of()
                 : timeline.jobDependencies().stream()
                         .map(Names::formatDrillName)

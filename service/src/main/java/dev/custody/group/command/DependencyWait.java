@@ -5,10 +5,13 @@ import dev.custody.group.primary.ReadinessQueries;
 import dev.custody.group.rpc.GroupReply.Readiness;
 import dev.custody.group.rpc.GroupReply.Readiness.State;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.AbortedFailover;
 import dev.custody.model.Names;
+import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.Units;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +29,16 @@ final class DependencyWait {
     /** A failover moves a dependency only after all its dependants, and each may take its full stop grace. */
     private static final Duration PEER_TIMEOUT = Duration.ofMinutes(5);
 
+    /** How often the peer region is asked whether the job has given up moving a dependency. */
+    private static final Duration PEER_QUERY_INTERVAL = Duration.ofSeconds(2);
+
     private final PrimaryContext context;
     private final ReadinessQueries queries;
     private final List<String> dependencies;
-    private final List<String> jobDependencies;
+
+    /** Null in a wait that belongs to no job. */
+    private final @Nullable RecoveryTimeline timeline;
+
     private final Runnable changeListener;
     private final Set<String> remainingNames;
     private final Set<String> queriedNames = new HashSet<>();
@@ -41,6 +50,9 @@ final class DependencyWait {
 
     /** The dependencies that were ready while another was not. They are asked again before the wait ends. */
     private final Set<String> outdatedNames = new TreeSet<>();
+
+    /** For each dependency of the job that is ready in the peer region, when that was last queried. */
+    private final Map<String, Long> peerQueryMillis = new HashMap<>();
 
     /** The start of the timeouts: when the wait began, or when a dependency was last in a wait with its own timeout. */
     private long progressMillis;
@@ -54,12 +66,12 @@ final class DependencyWait {
             PrimaryContext context,
             ReadinessQueries queries,
             List<String> dependencies,
-            List<String> jobDependencies,
+            @Nullable RecoveryTimeline timeline,
             Runnable changeListener) {
         this.context = context;
         this.queries = queries;
         this.dependencies = dependencies;
-        this.jobDependencies = jobDependencies;
+        this.timeline = timeline;
         this.changeListener = changeListener;
         remainingNames = new TreeSet<>(dependencies);
         progressMillis = context.getLoop().getMonotonicMillis();
@@ -98,14 +110,37 @@ final class DependencyWait {
     private void queryGroup(String groupName) {
         if (queriedNames.add(groupName)) {
             // A report from just before the loss of the peer must not end the wait.
-            boolean acceptsPeer = !jobDependencies.contains(groupName) || hasElapsed(progressMillis, PEER_TIMEOUT);
-            queries.queryGroup(groupName, new GroupRequest.GetReadiness(acceptsPeer), answer -> {
+            boolean acceptsPeer = timeline == null
+                    || !timeline.jobDependencies().contains(groupName)
+                    || hasElapsed(progressMillis, PEER_TIMEOUT);
+            Long lastQueryMillis = peerQueryMillis.get(groupName);
+            boolean queriesPeer =
+                    acceptsPeer || (lastQueryMillis != null && hasElapsed(lastQueryMillis, PEER_QUERY_INTERVAL));
+            queries.queryGroup(groupName, new GroupRequest.GetReadiness(queriesPeer), answer -> {
                 queriedNames.remove(groupName);
                 if (!isStopped && !context.isStopped()) {
-                    recordAnswer(groupName, answer, acceptsPeer);
+                    if (queriesPeer || answer.state() != State.READY_IN_PEER) {
+                        peerQueryMillis.remove(groupName);
+                    }
+                    if (answer.state() == State.READY_IN_PEER) {
+                        peerQueryMillis.putIfAbsent(groupName, context.getLoop().getMonotonicMillis());
+                    }
+                    recordAnswer(
+                            groupName,
+                            answer,
+                            acceptsPeer || (queriesPeer && endsJobAttempt(answer.abortedFailover())));
                 }
             });
         }
+    }
+
+    /** A job moves a dependency after its dependants, so an abort from before this activation belongs to an earlier attempt. */
+    private boolean endsJobAttempt(@Nullable AbortedFailover failover) {
+        return failover != null
+                && timeline != null
+                && timeline.activeMillis() != null
+                && failover.requestId().equals(timeline.requestId())
+                && failover.ageMillis() <= context.getLoop().getWallClockMillis() - timeline.activeMillis();
     }
 
     /** Only the first remaining dependency and the failed ones are polled, so the load does not grow with the edges. */

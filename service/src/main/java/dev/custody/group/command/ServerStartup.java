@@ -27,6 +27,7 @@ import dev.custody.model.ServerCondition;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -78,10 +79,16 @@ public final class ServerStartup {
         RecoveryTimeline timeline = getTimeline();
         Startup startup = timeline.startup();
         if (startup.startMillis() == null) {
+            servers.endRestartWait();
             awaitDependencies(timeline);
-        } else if (servers.hasManagedServers()
-                && !digestHosts().equals(startup.hostsDigest())
-                && servers.areServersReady()) {
+            return;
+        }
+        if (servers.awaitsRestart()) {
+            awaitDependenciesAgain();
+            return;
+        }
+        endWait();
+        if (servers.hasManagedServers() && !digestHosts().equals(startup.hostsDigest()) && servers.areServersReady()) {
             // The success of a run that names the former hosts must not count.
             hookRunner.cancelRuns();
             logStartup(timeline, startup.withReadiness(getTimeMillis(), hooks.listHookNames(), digestHosts()), null);
@@ -105,19 +112,21 @@ public final class ServerStartup {
     }
 
     private void startServers(AttemptRun run, boolean force) {
-        boolean isWaiting = context.getProposed().awaitsDependencies();
+        boolean isWaiting = context.getProposed().awaitsDependencies() || servers.awaitsRestart();
         String dependencies = String.join(", ", context.getProposed().listDependencies());
         String message = !isWaiting
                 ? "the servers wait for no other group"
-                : force ? "started without waiting for " + dependencies : "the servers start after " + dependencies;
+                : force ? Startup.FORCE_NOTE_PREFIX + dependencies : "the servers start after " + dependencies;
         if (isWaiting && !run.attempt().dryRun()) {
             endWait();
             if (force) {
+                servers.endRestartWait();
                 RecoveryTimeline timeline = getTimeline();
                 logStartup(
                         timeline,
                         timeline.startup()
-                                .withStart(getTimeMillis())
+                                .withStart(Objects.requireNonNullElse(
+                                        timeline.startup().startMillis(), getTimeMillis()))
                                 .withNote("%s, on request %s of %s"
                                         .formatted(
                                                 message,
@@ -150,7 +159,7 @@ public final class ServerStartup {
         if (!servers.isRunningAllowed()) {
             return createReadiness(State.PENDING, "its servers are being stopped");
         }
-        if (state.awaitsDependencies()) {
+        if (state.awaitsDependencies() || servers.isRestartDelayed()) {
             return wait == null ? createReadiness(State.PENDING, "it has not started") : wait.describeWait();
         }
         List<ServerCondition> conditions = servers.listServersNotRunning();
@@ -176,7 +185,11 @@ public final class ServerStartup {
         String peerRegion = context.getRegions().peerRegion();
         if (report != null && report.record().custody().isActive()) {
             return report.serversNotRunning().isEmpty()
-                    ? createReadiness(State.READY_IN_PEER, "it runs in " + peerRegion)
+                    ? new Readiness(
+                            State.READY_IN_PEER,
+                            List.of(context.getGroupName()),
+                            "it runs in " + peerRegion,
+                            report.abortedFailover())
                     : createReadiness(State.PENDING_IN_PEER, "it is active in " + peerRegion + ", and not ready");
         }
         if (context.getCommitted().isDeleted()) {
@@ -214,31 +227,53 @@ public final class ServerStartup {
                 getTimeMillis());
     }
 
-    private void awaitDependencies(RecoveryTimeline timeline) {
+    private DependencyWait ensureWait(@Nullable RecoveryTimeline timeline) {
         List<String> dependencies = context.getProposed().listDependencies();
         if (wait == null || !wait.listDependencies().equals(dependencies)) {
             endWait();
-            wait = new DependencyWait(context, queries, dependencies, timeline.jobDependencies(), requestAdvance);
+            wait = new DependencyWait(context, queries, dependencies, timeline, requestAdvance);
         }
-        if (wait.isComplete()) {
+        return wait;
+    }
+
+    /** The timeline describes the first start, so this wait is not logged. A new primary repeats it. */
+    private void awaitDependenciesAgain() {
+        DependencyWait currentWait = ensureWait(null);
+        if (currentWait.isComplete()) {
+            servers.endRestartWait();
+            endWait();
+            requestAdvance.run();
+        } else {
+            servers.setDependencyStatus(describeDependencies(currentWait));
+        }
+    }
+
+    private static ServerControl.DependencyStatus describeDependencies(DependencyWait currentWait) {
+        Readiness readiness = currentWait.describeWait();
+        List<String> chain =
+                readiness.groupNames().subList(1, readiness.groupNames().size());
+        return new ServerControl.DependencyStatus(
+                readiness.state() == State.FAILED ? ServerCondition.State.BLOCKED : ServerCondition.State.WAITING,
+                chain.isEmpty()
+                        ? readiness.cause()
+                        : "start_after %s: %s".formatted(String.join(" -> ", chain), readiness.cause()));
+    }
+
+    private void awaitDependencies(RecoveryTimeline timeline) {
+        DependencyWait currentWait = ensureWait(timeline);
+        if (currentWait.isComplete()) {
             Startup startup = timeline.startup().withStart(getTimeMillis());
-            for (String note : wait.listNotes()) {
+            for (String note : currentWait.listNotes()) {
                 startup = startup.withNote(note);
             }
             logStartup(timeline, startup, null);
             endWait();
             return;
         }
-        Readiness readiness = wait.describeWait();
-        List<String> chain =
-                readiness.groupNames().subList(1, readiness.groupNames().size());
-        String message = chain.isEmpty()
-                ? readiness.cause()
-                : "start_after %s: %s".formatted(String.join(" -> ", chain), readiness.cause());
-        boolean isBlocked = readiness.state() == State.FAILED;
-        servers.setDependencyStatus(new ServerControl.DependencyStatus(
-                isBlocked ? ServerCondition.State.BLOCKED : ServerCondition.State.WAITING, message));
-        if (isBlocked && !isBlockLogged) {
+        ServerControl.DependencyStatus status = describeDependencies(currentWait);
+        String message = status.message();
+        servers.setDependencyStatus(status);
+        if (status.state() == ServerCondition.State.BLOCKED && !isBlockLogged) {
             isBlockLogged = true;
             logStartup(
                     timeline,

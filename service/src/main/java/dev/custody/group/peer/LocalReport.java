@@ -122,7 +122,11 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 new StateLimits(context).findHighUsage(),
                 isTakeoverPending(),
                 includesHosts ? state.getTimelines().findLatest() : null,
-                state.getCustody().current().isStandby() && state.getPoints().lacksNewestAncestor());
+                state.getCustody().current().isStandby() && state.getPoints().lacksNewestAncestor(),
+                includesHosts
+                        ? state.getRequests()
+                                .findAbortedFailover(context.getLoop().getWallClockMillis())
+                        : null);
     }
 
     private boolean isTakeoverPending() {

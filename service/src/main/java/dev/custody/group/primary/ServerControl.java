@@ -74,6 +74,9 @@ public final class ServerControl {
     /** How the servers are listed until the wait for their dependencies has ended. */
     private DependencyStatus dependencyStatus = DependencyStatus.INITIAL;
 
+    /** The activation for which {@link #awaitsRestart} may hold; null once that wait has ended. */
+    private @Nullable Long restartWaitEpoch;
+
     /** {@code state} is {@code WAITING} or {@code BLOCKED}. */
     public record DependencyStatus(ServerCondition.State state, String message) {
         public static final DependencyStatus INITIAL =
@@ -87,6 +90,45 @@ public final class ServerControl {
         this.supervisor = supervisor;
         this.initialEpoch = context.getCommitted().getCustody().current().epoch();
         this.peerWaitEndMillis = context.getLoop().getMonotonicMillis() + PEER_WAIT_MILLIS;
+        GroupState state = context.getCommitted();
+        RecoveryTimeline timeline = state.findActiveTimeline();
+        if (timeline != null
+                && !state.listDependencies().isEmpty()
+                && !state.awaitsDependencies()
+                && !timeline.startup().wasForced()) {
+            restartWaitEpoch = state.getCustody().activeSinceEpoch();
+        }
+    }
+
+    /**
+     * Returns whether the servers wait for {@code start_after} again. A new primary may follow a power loss, so they do until a host
+     * reports that it has had one of them since its own start.
+     */
+    public boolean awaitsRestart() {
+        return restartWaitEpoch != null
+                && restartWaitEpoch == context.getCommitted().getCustody().activeSinceEpoch()
+                && !context.getCommitted().listDependencies().isEmpty();
+    }
+
+    /** Returns whether a host has a server that only {@link #awaitsRestart} keeps from starting, or there is no server to ask about. */
+    public boolean isRestartDelayed() {
+        return awaitsRestart()
+                && (!hasManagedServers()
+                        || supervisor.listServersNotRunning(context.getGroupId()).stream()
+                                .anyMatch(server -> server.state() == ServerCondition.State.STOPPED));
+    }
+
+    public void endRestartWait() {
+        restartWaitEpoch = null;
+    }
+
+    private boolean hasStartedServer() {
+        return !supervisor.listRunningServers(context.getGroupId()).isEmpty()
+                || supervisor.listServersNotRunning(context.getGroupId()).stream()
+                        .map(ServerCondition::state)
+                        .anyMatch(state -> state == ServerCondition.State.CRASHED
+                                || state == ServerCondition.State.PAUSED
+                                || state == ServerCondition.State.FAILED);
     }
 
     /** Stops the servers, including those that the spec no longer manages. If none can be running, it calls back at once. */
@@ -164,7 +206,13 @@ public final class ServerControl {
         } else if (allowsServers(proposed) && proposed.activeSinceEpoch() == committed.activeSinceEpoch()) {
             long epoch = committed.current().epoch();
             boolean awaitsPeer = epoch == initialEpoch && !peerReachable && nowMillis < peerWaitEndMillis;
-            Goal goal = awaitsPeer || context.getCommitted().awaitsDependencies() || proposed.getPeerEpoch() > epoch
+            if (awaitsRestart() && order != null && order.goal() == Goal.UNCHANGED && hasStartedServer()) {
+                endRestartWait();
+            }
+            Goal goal = awaitsPeer
+                            || awaitsRestart()
+                            || context.getCommitted().awaitsDependencies()
+                            || proposed.getPeerEpoch() > epoch
                     ? Goal.UNCHANGED
                     : Goal.RUNNING;
             Order expectedOrder = new Order(goal, committed.activeSinceEpoch(), servers, context.getHomeNode());
@@ -196,6 +244,14 @@ public final class ServerControl {
         }
 
         boolean hasNewerPeer = custody.getPeerEpoch() > custody.current().epoch();
+        if (awaitsRestart() && !hasNewerPeer && hasStartedServer()) {
+            // The next order is about to follow.
+            return describeServers(ServerCondition::createUnreported);
+        }
+        if (isRestartDelayed() && !hasNewerPeer) {
+            return describeServers((name, host) ->
+                    new ServerCondition(name, host, dependencyStatus.state(), dependencyStatus.message()));
+        }
         RecoveryTimeline timeline = context.getCommitted().findActiveTimeline();
         if ((timeline == null || timeline.startup().readyMillis() == null) && areServersReady()) {
             // Whoever learns that the servers are ready must find the time of that in the log.

@@ -3,6 +3,7 @@ package dev.custody.group.rpc;
 import dev.custody.mirror.link.Arrivals;
 import dev.custody.mirror.link.DeltaBacklog;
 import dev.custody.mirror.link.RateHistory;
+import dev.custody.model.AbortedFailover;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.ClientEntries;
@@ -277,12 +278,19 @@ public sealed interface GroupReply {
      *
      * @param groupNames this group, and then the chain of dependencies that it waits for
      * @param cause why the last of them is not ready
+     * @param abortedFailover the peer region's latest, if the group is ready there and the peer was queried
      */
     @Wire(501)
     record Readiness(
             @Wire(1) State state,
             @Wire(2) List<String> groupNames,
-            @Wire(3) String cause) implements GroupReply {
+            @Wire(3) String cause,
+            @Wire(4) @Nullable AbortedFailover abortedFailover)
+            implements GroupReply {
+        public Readiness(State state, List<String> groupNames, String cause) {
+            this(state, groupNames, cause, null);
+        }
+
         public enum State {
             @Wire(1)
             READY,

@@ -3,6 +3,7 @@ package dev.custody.group.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
+import dev.custody.model.AbortedFailover;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
@@ -129,6 +130,15 @@ public final class RequestTable {
                 && entries.values().stream()
                         .noneMatch(entry -> entry.action() == JobAction.DELETE_BACKUP
                                 && entry.result().message().startsWith(formatBackupDeletion(label.id())));
+    }
+
+    /** An abort that precedes its attempt leaves an entry without an action, which counts too. */
+    public @Nullable AbortedFailover findAbortedFailover(long timeMillis) {
+        return entries.values().stream()
+                .filter(entry -> !entry.hasActed() && (entry.action() == null || entry.action() == JobAction.FAILOVER))
+                .reduce((_, later) -> later)
+                .map(entry -> new AbortedFailover(entry.requestId(), timeMillis - entry.timeMillis()))
+                .orElse(null);
     }
 
     /** Lists the releases, deletions and failovers that wait for the peer. */
