@@ -327,7 +327,11 @@ final class DiskLifecycleSimulation implements SeededRun {
 
     /** Repeats {@code request} on new connections until it passes a value other than null to its second argument. */
     private <T> T useDisk(Site site, ExportName export, BiConsumer<DiskHandle, Consumer<T>> request) {
+        long startMillis = deployment.scheduler.getTimeMillis();
         return repeatUntilAnswered(Duration.ofSeconds(15), () -> {
+            if (deployment.scheduler.getTimeMillis() - startMillis > 15_000) {
+                site.confirmRestartIfCutOff(GROUP_NAME);
+            }
             CompletableFuture<T> result = new CompletableFuture<>();
             SimulatedNode.NodeProcess process = site.region().chooseNode().getProcess();
             if (!process.loop().isRunning()) {

@@ -60,6 +60,7 @@ final class ReadErrorSimulation implements SeededRun {
             }
             scheduler.runFor(Duration.ofSeconds(60));
             pair.north.awaitFullReplication();
+            pair.north.confirmRestartIfCutOff(GROUP_NAME);
             assertThat(pair.north.awaitStatus(GROUP_NAME).damagedReplicas()).isEmpty();
             var disk = new ModelDisk(pair.north, GROUP_NAME, null, expected);
             disk.checkAll();

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -166,6 +167,17 @@ record Site(
         return result;
     }
 
+    /** Runs the clear that the status asks for after a restart of all replicas, unless the peer can still answer. */
+    void confirmRestartIfCutOff(String groupName) {
+        var status = awaitStatus(groupName);
+        String fenced = status.clientEntries().fenced();
+        if (fenced != null
+                && fenced.contains("old media")
+                && (status.peer() == null || !status.peer().reachable())) {
+            runJob(groupName, JobAction.CLEAR_ATTACHMENTS, false, JobTarget.NONE);
+        }
+    }
+
     void forceTakeover(String groupName) {
         while (awaitStatus(groupName).state() == CustodyState.STANDBY) {
             operator.submitJob(JobAction.TAKEOVER, true, awaitStatus(groupName));
@@ -178,10 +190,15 @@ record Site(
         DiskClient client = clients.get(groupName);
         client.disconnect();
         long readCount = client.getVerifiedReadCount();
-        scheduler.runUntil(
-                groupName + " is read in " + region.getName(),
-                () -> client.getVerifiedReadCount() > readCount,
-                RECOVERY_TIMEOUT);
+        BooleanSupplier isRead = () -> client.getVerifiedReadCount() > readCount;
+        long deadlineMillis = scheduler.getTimeMillis() + RECOVERY_TIMEOUT.toMillis();
+        if (!scheduler.tryRunUntil(isRead, RECOVERY_TIMEOUT.dividedBy(2))) {
+            confirmRestartIfCutOff(groupName);
+            scheduler.runUntil(
+                    groupName + " is read in " + region.getName(),
+                    isRead,
+                    Duration.ofMillis(Math.max(0, deadlineMillis - scheduler.getTimeMillis())));
+        }
         return client.getAcknowledged();
     }
 

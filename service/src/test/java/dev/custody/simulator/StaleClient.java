@@ -53,8 +53,9 @@ final class StaleClient {
         }
     }
 
-    /** An entry stays if its gateway has crashed. */
+    /** An entry stays if its gateway has crashed. The guest's last connection closes at the poll after its last reply. */
     void clearEntries() {
+        scheduler.runFor(POLL_INTERVAL.multipliedBy(10));
         if (RandomOperations.isPlaced(site, groupName)) {
             site.clearAttachments(groupName);
         }
