@@ -9,6 +9,7 @@ import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.PointSchedule;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryPointStatus.Condition;
 import dev.custody.model.RefusalReason;
@@ -148,6 +149,26 @@ class PointThinningTest {
         setAvailableBytes(fixture.south, reserveBytes * 4 / 10);
 
         assertThat(north.awaitStatus(GROUP_NAME).protection()).isEqualTo(Protection.STANDBY_FULL);
+    }
+
+    @Test
+    void postponesTheExpiryOfTheNewestPointThatIsAnHourOld() {
+        long hourMillis = Duration.ofHours(1).toMillis();
+        fixture.applySchedules(new PointSchedule(10_000, 7 * 24 * hourMillis));
+        overwriteDisk(4);
+        fixture.applySchedules(
+                new PointSchedule(10_000, 2 * hourMillis), new PointSchedule(2 * hourMillis, 7 * 24 * hourMillis));
+        fixture.skipTime(Duration.ofHours(26));
+        fixture.writePoint();
+        Point clean = fixture.writePoint();
+        fixture.skipTime(Duration.ofHours(1));
+        overwriteDisk(4);
+
+        setAvailableBytes(north, reserveBytes * 4 / 10);
+        fixture.skipTime(Duration.ofHours(20));
+
+        fixture.checkContent(north, clean);
+        assertThat(fixture.listIds(fixture.south)).doesNotContain(clean.id());
     }
 
     @Test
