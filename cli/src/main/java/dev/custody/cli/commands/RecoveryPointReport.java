@@ -35,9 +35,15 @@ final class RecoveryPointReport {
     /** Returns lines that each start with a line break. */
     static String formatLines(List<MergedGroup> groups) {
         return mapDegradedNames(groups).entrySet().stream()
-                .map(entry ->
-                        "%nScheduled recovery points are missing (%s); custody group show has those that remain: %s"
-                                .formatted(entry.getKey(), NameLists.abbreviateNames(entry.getValue())))
+                .map(entry -> formatLine(entry.getKey(), NameLists.abbreviateNames(entry.getValue())))
                 .collect(Collectors.joining());
+    }
+
+    private static String formatLine(String condition, String groupNames) {
+        return condition.equals(Formats.formatEnum(RecoveryPointStatus.Condition.REFUSING_WRITES))
+                ? "%nScheduled recovery points have filled the volumes (%s): %s. Next: add space or, after an overwrite, custody group restore GROUP --at TIME --in-place"
+                        .formatted(condition, groupNames)
+                : "%nScheduled recovery points are missing (%s); custody group show has those that remain: %s"
+                        .formatted(condition, groupNames);
     }
 }
