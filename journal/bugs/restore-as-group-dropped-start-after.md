@@ -9,3 +9,5 @@ Found by a model tester of 0.4.0 (`restore_as_group_drops_start_after`). The rec
 **Fix.** Any other clone keeps those of the backup's spec, except its own name.
 
 **Test.** `OrderedRecoveryTest.restoresADeletedGroupWithItsDependencies`.
+
+**Adapted script.** The restore now waits for its blocked server and exits nonzero, as a restore in place does. The script's restore got `--timeout 10s`, and its exit code is no longer checked.
