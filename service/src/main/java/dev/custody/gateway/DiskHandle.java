@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.ExternalClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.WritePayload;
@@ -147,13 +148,16 @@ public final class DiskHandle {
      * until it answers, so their callers must go on counting them.
      */
     public void abortHandle() {
-        fenceListener = null;
-        revokeHandle(DiskError.NOT_ACTIVE);
+        ExternalClient client = attachment.client();
+        if (revocation == null && client != null && client.epoch() == null) {
+            group.callUntilAnswered(new GroupRequest.DetachWriter(0, client.connectionId()), _ -> {});
+        }
+        endHandle();
     }
 
     /** Like {@link #abortHandle}, for a connection that its client has ended with DISC, and so is not going to replace. */
     public void closeHandle() {
-        abortHandle();
+        endHandle();
         if (claimEnd != null) {
             group.callUntilAnswered(claimEnd, _ -> {});
             claimEnd = null;
@@ -195,6 +199,11 @@ public final class DiskHandle {
             writer.removeHandle(this, reason);
         }
         group.loop().execute(() -> revocationListeners.forEach(Runnable::run));
+    }
+
+    private void endHandle() {
+        fenceListener = null;
+        revokeHandle(DiskError.NOT_ACTIVE);
     }
 
     /** An invalid write is rejected here, because an error at the primary ends the session that other handles share. */

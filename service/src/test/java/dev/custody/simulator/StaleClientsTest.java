@@ -275,6 +275,25 @@ final class StaleClientsTest {
         assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closedConnectionOfThePeerBlocksWritesOnlyUntilItsOwnAreMirrored(boolean isMirrored) {
+        ClientConnection client = attachMirroredClient();
+        pair.runJob(north, JobAction.PAUSE_MIRROR);
+        assertThat(client.writeByte(0)).isNull();
+        client.closeSocket();
+        if (isMirrored) {
+            pair.runJob(north, JobAction.RESUME_MIRROR);
+            pair.awaitMirrored();
+        }
+        pair.scheduler.runFor(Duration.ofMillis(500));
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0))
+                .isEqualTo(isMirrored ? null : DiskError.STALE_CLIENTS);
+    }
+
     @Test
     @ExpectedToFail(value = "no message can tell the standby of that client", withExceptions = AssertionError.class)
     void clientThatAttachedToThePeerDuringACutCannotWriteAfterATakeover() {

@@ -27,7 +27,7 @@ class FioVerifyIT {
         operator.splitGroup(SOUTH);
         runFio(SOUTH, EXPORT_NAME, "--verify=crc32c", "--verify_only").assertSuccess();
         runFio(NORTH, EXPORT_NAME, formatPattern(NORTH), "--do_verify=1").assertSuccess();
-        // fio sends no DISC, so its runs in north have left entries that south knows.
+        // fio sends no DISC, so south may still list its runs in north.
         runFio(SOUTH, EXPORT_NAME + "@2", formatPattern(SOUTH), "--do_verify=1").assertSuccess();
         String backupExport = "backup:" + operator.resyncGroup(NORTH) + "/disk";
 

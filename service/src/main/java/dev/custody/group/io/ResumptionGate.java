@@ -1,14 +1,10 @@
 package dev.custody.group.io;
 
-import dev.custody.custody.PeerRecord;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.GroupRequest;
-import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.mirror.Layout;
-import dev.custody.model.FeatureLevels;
-import dev.custody.model.Names;
 
 /**
  * After a restart of all replicas, only the peer can tell that their disks are old media. Until it has answered, or an operator
@@ -25,23 +21,14 @@ public final class ResumptionGate {
         startMillis = context.getLoop().getMonotonicMillis();
     }
 
-    /** Call it at the start of the term. A drill has no peer. */
+    /** Call it at the start of the term. A standby has no writer, and logs its resumption only if it becomes active. */
     public void logResumption() {
         GroupState state = context.getProposed();
-        PeerRecord peer = state.getCustody().peer();
-        long resumedTerm = context.getResumption().resumedTerm();
-        if (resumedTerm == 0
-                || resumedTerm == state.getExternalClients().getResumedTerm()
-                || (peer != null && peer.checkedPeerTerm() == resumedTerm)
-                || Names.isDrillName(context.getGroupName())
-                || !context.hasFeatureLevel(FeatureLevels.SECOND)) {
-            return;
-        }
         Layout layout = state.getChain().getLayout();
-        boolean hasUnmanagedServer =
-                layout != null && layout.spec().servers().stream().anyMatch(server -> server.driver() == null);
-        context.propose(new GroupCommand.RecordResumption(
-                resumedTerm, hasUnmanagedServer && !state.getCustody().current().isStandby()));
+        if (!state.getCustody().current().isStandby()) {
+            context.logUncheckedResumption(
+                    layout != null && layout.spec().servers().stream().anyMatch(server -> server.driver() == null));
+        }
     }
 
     public boolean holdsRequest(GroupRequest<?> request) {

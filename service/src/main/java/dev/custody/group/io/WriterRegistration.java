@@ -99,6 +99,13 @@ public record WriterRegistration(
         if (context.getProposed().getExternalClients().containsConnection(request.connectionId())) {
             context.propose(new GroupCommand.RemoveDiskWriter(request.connectionId()));
         }
+        Long abortedId = request.abortedConnectionId();
+        if (abortedId != null
+                && context.getProposed().getUnguardedWriters().containsWriter(abortedId)
+                && context.hasFeatureLevel(FeatureLevels.SECOND)) {
+            context.propose(new GroupCommand.RecordAbortedWriter(
+                    abortedId, context.getLoop().getWallClockMillis()));
+        }
         context.publish(() -> respond.accept(new GroupReply.Acknowledged()));
     }
 

@@ -98,7 +98,7 @@ public final class GroupMirror {
             BranchBudget budget) {
         this.context = context;
         this.ticker = ticker;
-        this.peerClients = new PeerClients(context);
+        this.peerClients = new PeerClients(context, this::measureStandbyAgeMillis);
         this.localReport = new LocalReport(context, this, servers);
         this.writeTimes = writeTimes;
         Network link = transfers.getLink();

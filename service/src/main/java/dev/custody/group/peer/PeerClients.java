@@ -9,14 +9,18 @@ import dev.custody.model.FeatureLevels;
 import dev.custody.model.NameLists;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Exchanges the clients of {@code GROUP/DISK} with the peer, whose takeover must not let them write onto older content. */
 final class PeerClients {
     private final PrimaryContext context;
+    private final LongSupplier measureAgeMillis;
     private boolean hasReportedClients;
 
-    PeerClients(PrimaryContext context) {
+    /** {@code measureAgeMillis} gives the age of the oldest write that the standby lacks, or 0. */
+    PeerClients(PrimaryContext context, LongSupplier measureAgeMillis) {
+        this.measureAgeMillis = measureAgeMillis;
         this.context = context;
     }
 
@@ -27,7 +31,7 @@ final class PeerClients {
         return clients;
     }
 
-    /** An attach waits for the next report, so that a tool's short connection costs no exchange. The last DISC does not wait. */
+    /** An attach waits for the next report, so that a tool's short connection costs no exchange. The end of the last entry does not wait. */
     boolean takeReportRequest() {
         boolean isOutdated = hasReportedClients && listClients().isEmpty();
         hasReportedClients &= !isOutdated;
@@ -63,7 +67,10 @@ final class PeerClients {
                             .stale())
                     .toList();
         }
-        List<String> clients = state.getUnguardedWriters().listNetworkClients();
+        long ageMillis = measureAgeMillis.getAsLong();
+        List<String> clients = state.getUnguardedWriters()
+                .listNetworkClients(
+                        ageMillis == 0 ? Long.MAX_VALUE : context.getLoop().getWallClockMillis() - ageMillis);
         return clients.isEmpty() || !context.hasFeatureLevel(FeatureLevels.SECOND)
                 ? List.of()
                 : List.of(NameLists.abbreviateNames(clients));

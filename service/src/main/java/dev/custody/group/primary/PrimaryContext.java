@@ -15,6 +15,7 @@ import dev.custody.mirror.SnapshotChain.LayerEditor;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CommandResult;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.JobAction;
 import dev.custody.model.LogPosition;
 import dev.custody.model.Names;
@@ -127,6 +128,19 @@ public final class PrimaryContext {
     public void logRecoveryTerm() {
         if (placement.recoveryTerm() > proposed.getUnguardedWriters().getLoggedRecoveryTerm()) {
             propose(new GroupCommand.RecordLossyRecovery(placement.recoveryTerm()));
+        }
+    }
+
+    /** Logs the latest resumption from the disks once, unless the peer has checked it. A drill has no peer. */
+    public void logUncheckedResumption(boolean needsConfirmation) {
+        PeerRecord peer = proposed.getCustody().peer();
+        long resumedTerm = getResumption().resumedTerm();
+        if (resumedTerm != 0
+                && resumedTerm != proposed.getExternalClients().getResumedTerm()
+                && (peer == null || peer.checkedPeerTerm() != resumedTerm)
+                && !Names.isDrillName(getGroupName())
+                && hasFeatureLevel(FeatureLevels.SECOND)) {
+            propose(new GroupCommand.RecordResumption(resumedTerm, needsConfirmation));
         }
     }
 
@@ -246,6 +260,10 @@ public final class PrimaryContext {
         // effect.
         if (proposed.isContentReplacedBy(command) && describeClientEntries().describeAllClients() != null) {
             propose(new GroupCommand.MarkWritersStale());
+        }
+        // No client can have attached to the new content before that resumption.
+        if (proposed.isContentReplacedBy(command)) {
+            logUncheckedResumption(false);
         }
         if (command instanceof GroupCommand.ObservePeer observation
                 && proposed.getCustody().isRollbackReportedBy(observation.peer())) {

@@ -477,9 +477,20 @@ public sealed interface GroupRequest<R extends GroupReply> {
         }
     }
 
-    /** Reports that an {@link ExternalClient} has ended its connection with DISC. */
+    /**
+     * Reports the end of an {@link ExternalClient}'s connection.
+     *
+     * @param connectionId that of a connection which has ended with DISC, or 0
+     * @param abortedConnectionId that of one which has ended otherwise, and whose entry stays
+     */
     @Wire(40)
-    record DetachWriter(@Wire(1) long connectionId) implements GroupRequest<GroupReply.Acknowledged> {}
+    record DetachWriter(
+            @Wire(1) long connectionId, @Wire(2) @Nullable Long abortedConnectionId)
+            implements GroupRequest<GroupReply.Acknowledged> {
+        public DetachWriter(long connectionId) {
+            this(connectionId, null);
+        }
+    }
 
     /** Is answered once a read or, with {@code isWrite}, a write of the attachment would neither be paced nor held. */
     @Wire(140)

@@ -95,6 +95,12 @@ public sealed interface GroupCommand {
     record RecordPeerClients(
             @Stored("description") @Nullable String description) implements UnguardedWriterCommand {}
 
+    /** The client has closed the connection without DISC. From feature level 2 on. */
+    @Stored("RecordAbortedWriter")
+    record RecordAbortedWriter(
+            @Stored("connectionId") long connectionId,
+            @Stored("timeMillis") long timeMillis) implements UnguardedWriterCommand {}
+
     /** The peer has found that this region lost log entries, which may have listed clients. */
     @Stored("RecordLostWriters")
     record RecordLostWriters() implements UnguardedWriterCommand {}

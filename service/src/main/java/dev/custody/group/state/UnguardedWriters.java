@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,10 @@ public final class UnguardedWriters {
     @Stored("stalePeerClients")
     private @Nullable String stalePeerClients;
 
+    /** When each client closed its connection without DISC. Null before the first has. */
+    @Stored("abortMillisByConnectionId")
+    private @Nullable Map<Long, Long> abortMillisByConnectionId;
+
     public @Nullable String findReportedPeerClients() {
         return reportedPeerClients;
     }
@@ -82,10 +87,18 @@ public final class UnguardedWriters {
         return stalePeerClients != null;
     }
 
-    /** Lists the clients that could reach the peer region through the address that they use for this one. */
-    public List<String> listNetworkClients() {
+    /**
+     * Lists the clients that could reach the peer region through the address that they use for this one, and find older content
+     * there than they have seen. One that closed its connection before {@code mirroredUntilMillis} cannot, unless it is stale.
+     */
+    public List<String> listNetworkClients(long mirroredUntilMillis) {
+        Map<Long, Long> abortMillis = requireNonNullElse(abortMillisByConnectionId, Map.of());
         return Stream.concat(
-                        descriptions.values().stream().filter(description -> !UnguardedWriter.isLocal(description)),
+                        descriptions.keySet().stream()
+                                .filter(id -> staleConnectionIds.contains(id)
+                                        || abortMillis.getOrDefault(id, Long.MAX_VALUE) >= mirroredUntilMillis)
+                                .map(descriptions::get)
+                                .filter(description -> !UnguardedWriter.isLocal(description)),
                         isIncomplete ? Stream.of(DROPPED_WRITERS) : Stream.empty())
                 .toList();
     }
@@ -231,6 +244,12 @@ public final class UnguardedWriters {
             case GroupCommand.RemoveUnguardedWriter(long connectionId) -> {
                 descriptions.remove(connectionId);
                 staleConnectionIds.remove(connectionId);
+            }
+            case GroupCommand.RecordAbortedWriter(long connectionId, long timeMillis) -> {
+                Map<Long, Long> abortMillis = new TreeMap<>(requireNonNullElse(abortMillisByConnectionId, Map.of()));
+                abortMillis.keySet().retainAll(descriptions.keySet());
+                abortMillis.put(connectionId, timeMillis);
+                abortMillisByConnectionId = abortMillis;
             }
             case GroupCommand.RecordPeerClients(String description) -> {
                 reportedPeerClients = description;
