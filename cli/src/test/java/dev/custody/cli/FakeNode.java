@@ -127,6 +127,7 @@ public final class FakeNode implements AutoCloseable {
     private Object createResponse(HttpExchange exchange, Request request) throws IOException {
         requests.add(request);
         if (!request.path().equals("/v1/ready")
+                && !request.path().startsWith("/v1/login")
                 && !("Bearer " + TOKEN).equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
             return new ApiError(ApiError.Code.UNAUTHORIZED, "wrong token");
         }
