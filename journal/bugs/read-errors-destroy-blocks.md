@@ -8,6 +8,8 @@ Found by a model tester of 0.4.0, with `brief_read_error_destroys_blocks`. Reads
 
 Rejected: failing the whole rewrite and planning again. Each new plan adds the later runs to the unreadable one, so one bad sector would keep the whole log.
 
+Wrong guess: an image may carry an unread block as lost, because its source keeps the bytes. In 3 of 300 seeds of the new simulation the replicas rebuilt each other in turn during the errors, and no copy remained. Such an image now goes only to an empty replica (`RepairTest.imageWithUnreadBlockReplacesNoCopy`).
+
 **Test.** `ReadErrorTest`, and `ReadErrorSimulation`, which fails reads on all replicas at once.
 
 **Cost.** One unreadable block keeps its whole file, and a packed run is then not freed slice by slice. A base block that is unreadable on all replicas stops copy-outs, so its group's writes are compacted and not folded until the backup is deleted.

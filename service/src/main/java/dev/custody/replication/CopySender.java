@@ -28,7 +28,7 @@ final class CopySender {
      * @param isIncremental the copy is cancelled unless the follower's data turns out to be reusable
      * @param skipsDamage see {@link ReplicaExport#skipDamagedIndexes}
      */
-    record Plan(long sessionId, long byteCount, boolean isIncremental, boolean skipsDamage) {}
+    record Plan(long sessionId, long byteCount, boolean isIncremental, boolean skipsDamage, boolean isReceiverEmpty) {}
 
     private final ReplicationContext context;
     private final Primary primary;
@@ -160,6 +160,10 @@ final class CopySender {
             close();
             return;
         }
+        if (plan.isReceiverEmpty()) {
+            export.allowUnreadBlocks();
+        }
+
         if (plan.skipsDamage()) {
             export.skipDamagedIndexes();
         }

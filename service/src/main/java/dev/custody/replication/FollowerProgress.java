@@ -401,7 +401,7 @@ final class FollowerProgress {
         sessionId = primary.createSessionId();
         // An outdated copy, or an absent member, may hold the range that the primary cannot read.
         boolean skipsDamage = isEmpty() && primary.getFollowers().isEveryMemberDamaged();
-        var plan = new CopySender.Plan(sessionId, estimateCopyBytes(), canSendChanges(), skipsDamage);
+        var plan = new CopySender.Plan(sessionId, estimateCopyBytes(), canSendChanges(), skipsDamage, isEmpty());
         close();
         meter.startCopy(stagedBytes);
         copySender = new CopySender(context, primary, node, plan);

@@ -24,4 +24,7 @@ public interface ReplicaExport {
 
     /** Releases the image. Idempotent. */
     void close();
+
+    /** Sends a lost block also if its read fails. Such a block may be intact, so the image must replace no other copy of it. */
+    void allowUnreadBlocks();
 }

@@ -13,6 +13,7 @@ import dev.custody.replication.ReplicationMessage.CopyOffer;
 import dev.custody.simulation.InMemoryVolume;
 import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.UnreadableSectorException;
 import dev.custody.storage.file.FileKind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -289,6 +290,39 @@ class RepairTest extends GroupFixture {
 
         flipStoredBlock(region.getNode("n1"), 1);
         assertTrue(getPrimaryLog().reportDamage(assertThrows(CorruptDataException.class, () -> readBlock("n1", 1))));
+    }
+
+    @Test
+    void imageWithUnreadBlockReplacesNoCopy() {
+        runForSeconds(30);
+        List<ReplicaNode> nodes =
+                Stream.of("n1", "n2", "n3").map(region::getNode).toList();
+        nodes.forEach(node -> node.getVolume().setReadErrors(FileKind.BASE_DATA::matchesName));
+        for (String name : List.of("n2", "n3", "n1")) {
+            region.getNode(name)
+                    .getStore()
+                    .openGroup(groupId)
+                    .requestRebuild(new UnreadableSectorException("an entry"));
+            runForSeconds(20);
+        }
+        nodes.forEach(node -> node.getVolume().setReadErrors(_ -> false));
+        runForSeconds(60);
+
+        nodes.forEach(node -> assertTrue(node.findStateMachine(groupId).verifyBlocks()));
+    }
+
+    @Test
+    void sectorThatNoReplicaCanReadStopsNoRebuildOfEmptyReplica() {
+        runForSeconds(30);
+        Stream.of("n1", "n2")
+                .map(region::getNode)
+                .forEach(node ->
+                        node.getVolume().breakSector(findFileName(node, FileKind.BASE_DATA), Blocks.BLOCK_BYTES));
+        region.getNode("n3").replaceVolume(new InMemoryVolume());
+        startNodes("n3");
+        runForSeconds(30);
+
+        assertTrue(region.isFullyReplicated(groupId));
     }
 
     @Test

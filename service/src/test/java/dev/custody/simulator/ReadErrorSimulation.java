@@ -62,6 +62,8 @@ final class ReadErrorSimulation implements SeededRun {
             pair.north.awaitFullReplication();
             pair.north.confirmRestartIfCutOff(GROUP_NAME);
             assertThat(pair.north.awaitStatus(GROUP_NAME).damagedReplicas()).isEmpty();
+            // During a cut, unmanaged writers wait for an operator after a log comparison.
+            pair.north.clearAttachments(GROUP_NAME);
             var disk = new ModelDisk(pair.north, GROUP_NAME, null, expected);
             disk.checkAll();
             disk.close();

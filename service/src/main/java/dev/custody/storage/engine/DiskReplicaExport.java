@@ -24,7 +24,7 @@ final class DiskReplicaExport implements ReplicaExport {
 
     private static final int MAX_MACHINE_STATE_PART_BYTES = 1 << 20;
 
-    private record ChunkRead(ReplicaChunk chunk, List<Mapping.Data> damagedBlocks) {}
+    private record ChunkRead(ReplicaChunk chunk, List<Mapping.Data> damagedBlocks, List<Mapping.Data> unreadBlocks) {}
 
     private final StorageContext context;
     private final DiskGroupStore group;
@@ -34,6 +34,7 @@ final class DiskReplicaExport implements ReplicaExport {
     private final ReadPipeline pipeline = new ReadPipeline();
     private LongPredicate isLostAddress = _ -> false;
     private boolean skipsDamage;
+    private boolean allowsUnreadBlocks;
 
     // Only the read that is scanning uses the fields below.
     private final ExportScan scan;
@@ -58,6 +59,11 @@ final class DiskReplicaExport implements ReplicaExport {
     @Override
     public void setLostAddresses(LongPredicate newPredicate) {
         isLostAddress = newPredicate;
+    }
+
+    @Override
+    public void allowUnreadBlocks() {
+        allowsUnreadBlocks = true;
     }
 
     @Override
@@ -133,7 +139,8 @@ final class DiskReplicaExport implements ReplicaExport {
                         isLast,
                         unreadableRanges,
                         layer.completedAddress()),
-                skipsDamage ? List.of() : result.damagedBlocks());
+                skipsDamage ? List.of() : result.damagedBlocks(),
+                skipsDamage || allowsUnreadBlocks ? List.of() : result.unreadBlocks());
     }
 
     private byte[] takeMachineStatePart() {
@@ -150,6 +157,9 @@ final class DiskReplicaExport implements ReplicaExport {
         List<Mapping.Data> damagedBlocks = read.damagedBlocks().stream()
                 .filter(block -> !isLostAddress.test(block.startAddress()))
                 .toList();
+        if (damagedBlocks.isEmpty()) {
+            damagedBlocks = read.unreadBlocks();
+        }
         if (damagedBlocks.isEmpty()) {
             slot.deliver(read.chunk().last(), () -> onChunk.accept(read.chunk()));
         } else {
