@@ -80,6 +80,8 @@ final class ShardMemory {
         Set<Flow> exhaustedGroups = new HashSet<>();
         boolean isShardExhausted = false;
         for (Account account : accounts) {
+            isShardExhausted |=
+                    account.restoringReservations.stream().anyMatch(reservation -> !reservation.hasMemory());
             Reservation waiter = account.reservationCount == 0 ? account.nextReservation : null;
             if (waiter != null && waiter.groupCredit != null) {
                 exhaustedGroups.add(account.group.flow());
@@ -97,6 +99,10 @@ final class ShardMemory {
     final class Account {
         private final Group group;
         private final Client client;
+
+        /** The stalled requests that have given their memory back, and have asked for it again. */
+        private final Set<Reservation> restoringReservations = new HashSet<>();
+
         private @Nullable Reservation nextReservation;
         private int reservationCount;
         private boolean isWaiting;
@@ -193,6 +199,7 @@ final class ShardMemory {
         }
 
         void returnMemory() {
+            account.restoringReservations.remove(this);
             if (shardCredit != null) {
                 shardCredit.releaseCredit();
             }
@@ -201,6 +208,7 @@ final class ShardMemory {
         /** Returns whether the request has its memory now. Otherwise {@code onRestored} runs once it has. */
         boolean restoreMemory(Runnable onRestored) {
             if (!hasMemory()) {
+                account.restoringReservations.add(this);
                 requestShardCredit(onRestored);
             }
             return hasMemory();

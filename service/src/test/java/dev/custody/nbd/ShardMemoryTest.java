@@ -221,6 +221,21 @@ final class ShardMemoryTest {
         }
     }
 
+    @Test
+    void evictsPausedClientsForARequestThatWaitsToRegainItsMemory() {
+        ShardMemory.Reservation delayed =
+                new TestClient(0).sendRequests(1, 32 * MIB).reservations.element();
+        delayed.returnMemory();
+        List<TestClient> holders = startGroups(5, 1, 32 * MIB);
+        memory.evictStalledClients();
+        assertThat(holders).allMatch(client -> client.stallCheckCount == 0);
+
+        assertThat(delayed.restoreMemory(() -> {})).isFalse();
+        memory.evictStalledClients();
+
+        assertThat(holders).allMatch(client -> client.stallCheckCount == 1);
+    }
+
     /** Starts one client in each of the groups from 1 to {@code groupCount}. */
     private List<TestClient> startGroups(int groupCount, int requestCount, long byteCount) {
         return IntStream.rangeClosed(1, groupCount)

@@ -329,6 +329,7 @@ public final class ProcessDriver implements ServerDriver {
     }
 
     private State inspectProcesses(ServerInstance instance) throws IOException {
+        store.rotateLogs(instance);
         ProcessRecord record = getRecord(instance);
         ProcessStatus leader = record.findLiveLeader();
         if (leader != null && leader.paused()) {

@@ -8,9 +8,7 @@ import dev.custody.model.Names;
 import dev.custody.model.ServerLogs;
 import dev.custody.servers.ServerInstance;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -60,15 +58,18 @@ final class ProcessRecordStore {
         Path directory = rootDirectory.resolve(Names.checkName("group", groupName));
         String baseName = Names.checkName("server", serverName);
         return new ServerLogs(
-                readTail(directory.resolve(baseName + ".log")), readTail(directory.resolve(baseName + ".console")));
+                new ServerLogFile(directory.resolve(baseName + ".log")).readLatestOutput(),
+                new ServerLogFile(directory.resolve(baseName + ".console")).readLatestOutput());
     }
 
-    private static String readTail(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            input.skipNBytes(Math.max(0, Files.size(file) - ServerLogs.MAX_TAIL_BYTES));
-            return new String(input.readNBytes(ServerLogs.MAX_TAIL_BYTES), StandardCharsets.UTF_8);
-        } catch (NoSuchFileException _) {
-            return "";
+    /** A failure is only logged, because it says nothing of the server. */
+    void rotateLogs(ServerInstance instance) {
+        for (String suffix : List.of(".log", ".console")) {
+            try {
+                new ServerLogFile(getServerFile(instance, suffix)).rotateIfLarge();
+            } catch (IOException exception) {
+                LOG.warn("cannot rotate {}: {}", getServerFile(instance, suffix), exception.toString());
+            }
         }
     }
 

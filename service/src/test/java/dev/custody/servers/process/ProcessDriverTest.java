@@ -436,6 +436,19 @@ class ProcessDriverTest {
                 .isEqualTo(dataDirectory.resolve("gateway/nbd.sock"));
     }
 
+    @Test
+    void truncatesALargeLogAndKeepsItsEnd() throws IOException {
+        ProcessDriver driver =
+                openDriver("sh", "-c", "truncate --size=%d db.log; echo last line".formatted(ServerLogFile.MAX_BYTES));
+
+        driver.startInstance(instance, createServer(Map.of()));
+        await().until(() -> listPids().isEmpty());
+        waitForState(driver, State.EXITED);
+
+        assertThat(dataDirectory.resolve("servers/orders/db.log")).isEmptyFile();
+        assertThat(driver.readLogs("orders", "db").toString()).contains("last line");
+    }
+
     private long startSessionLeader(ProcessDriver driver) throws IOException {
         driver.startInstance(instance, createServer(Map.of()));
         long pid = listPids().getFirst();
