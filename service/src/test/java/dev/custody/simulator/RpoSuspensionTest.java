@@ -151,7 +151,7 @@ final class RpoSuspensionTest {
                                 grant.limitBytes(),
                                 grant.chunkBytes(),
                                 grant.criticalBytes(),
-                                new LinkStatus(0, true, 40, 40, 2 << 20),
+                                new LinkStatus(0, true, 40, 40, 2 << 20, false),
                                 grant.resources())
                         : message);
         var writer = new TimedWriter(pair.scheduler, pair.north);

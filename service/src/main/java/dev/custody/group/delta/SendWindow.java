@@ -168,7 +168,8 @@ final class SendWindow {
 
     /** A stalled transfer's chunks are lost or wait for admission, and must not keep other transfers off the link. */
     long getInFlightBytes() {
-        return isStalled() ? 0 : unreceivedBytes - routes.countBytesOnSlowPaths();
+        long exemptBytes = scheduler.getLinkStatus().isVerySlow() ? 0 : routes.countBytesOnSlowPaths();
+        return isStalled() ? 0 : unreceivedBytes - exemptBytes;
     }
 
     /** Opens the stripes that the transfer is about to need, and returns the uncompressed size of its next chunk. */

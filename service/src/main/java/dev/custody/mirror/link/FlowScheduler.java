@@ -52,7 +52,7 @@ public final class FlowScheduler {
                 .toList();
         this.sendTask = new CoalescedTask(loop, this::startChunk);
         this.ceilingBytesPerSecond = ceilingBytesPerSecond;
-        this.status = new LinkStatus(0, false, LinkDelay.MAX_WINDOW_MILLIS, Long.MAX_VALUE, 0);
+        this.status = new LinkStatus(0, false, LinkDelay.MAX_WINDOW_MILLIS, Long.MAX_VALUE, 0, false);
         this.nextReportMillis = loop.getMonotonicMillis();
     }
 

@@ -115,10 +115,6 @@ final class LinkCapacity {
                 recentDeliveries.getBytesPerSecond(updateMillis),
                 delay.hasQueue() || (hasRefusedCredit && (isNearCeiling || hasLongQueue || slowLink.isLimiting())),
                 delay.getDelayMillis(),
-                // A path that counted as slow because of the link's queue would send outside the window.
-                slowLink.isLimiting()
-                        ? Math.max(chunkLatency.getMinMillis(), delay.getDelayMillis())
-                        : chunkLatency.getMinMillis(),
-                peakInFlightBytes);
+chunkLatency.getMinMillis(), peakInFlightBytes, slowLink.isLimiting());
     }
 }
