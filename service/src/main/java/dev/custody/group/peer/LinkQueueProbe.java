@@ -1,6 +1,7 @@
 package dev.custody.group.peer;
 
 import dev.custody.group.delta.TransferScheduler;
+import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,12 @@ final class LinkQueueProbe {
 
     void advance() {
         long nowMillis = loop.getMonotonicMillis();
+        if (link.listNodes().stream().noneMatch(link::isReachable)) {
+            firstUnansweredPingMillis = null;
+            latencyMillis = 0;
+            transfers.setControlDelayMillis(FlowScheduler.UNREACHABLE_MILLIS);
+            return;
+        }
         if (!transfers.hasTransfers() || transfers.getLinkStatus().delayMillis() < MIN_RECEIPT_DELAY_MILLIS) {
             firstUnansweredPingMillis = null;
             latencyMillis = 0;

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports one shard's demand to the link coordinator, and spends the credit that it grants. Idle without flows. */
 public final class FlowScheduler {
+    /** The control delay while no node of the peer region is reachable. */
+    public static final long UNREACHABLE_MILLIS = Long.MAX_VALUE;
+
     private static final long MIN_REPORT_INTERVAL_MILLIS = 10;
 
     /** Repairs a lost message, and reveals a lost coordinator. */

@@ -57,10 +57,15 @@ final class LinkCapacity {
         windowByteMillis.addBytes(nowMillis, byteMillis);
         windowDeliveries.addBytes(nowMillis, byteCount);
         recentDeliveries.addBytes(nowMillis, byteCount);
-        slowLink.recordDelivery(nowMillis, byteCount);
+        slowLink.recordDelivery(nowMillis, byteCount, byteMillis);
         if (byteCount > 0) {
             peakInFlightBytes = 0;
         }
+    }
+
+    /** A shard reaches no node of the peer region. */
+    void recordSilence(long nowMillis) {
+        slowLink.recordSilence(nowMillis, peakInFlightBytes);
     }
 
     void recordInFlightBytes(long byteCount) {
@@ -115,6 +120,8 @@ final class LinkCapacity {
                 recentDeliveries.getBytesPerSecond(updateMillis),
                 delay.hasQueue() || (hasRefusedCredit && (isNearCeiling || hasLongQueue || slowLink.isLimiting())),
                 delay.getDelayMillis(),
-chunkLatency.getMinMillis(), peakInFlightBytes, slowLink.isLimiting());
+                chunkLatency.getMinMillis(),
+                peakInFlightBytes,
+                slowLink.isLimiting());
     }
 }

@@ -18,4 +18,4 @@ public record LinkStatus(
         @Wire(3) long delayMillis,
         @Wire(4) long chunkLatencyMillis,
         @Wire(70) long peakInFlightBytes,
- @Wire(71) boolean isVerySlow) {}
+        @Wire(71) boolean isVerySlow) {}

@@ -61,6 +61,9 @@ final class ShardAccounts {
                 nowMillis,
                 newReport.deliveredBytes() - report.deliveredBytes(),
                 newReport.deliveredByteMillis() - report.deliveredByteMillis());
+        if (newReport.controlDelayMillis() == FlowScheduler.UNREACHABLE_MILLIS) {
+            capacity.recordSilence(nowMillis);
+        }
         Long latencyMillis = newReport.minLatencyMillis();
         if (latencyMillis != null) {
             capacity.recordLatency(nowMillis, latencyMillis, newReport.controlDelayMillis());

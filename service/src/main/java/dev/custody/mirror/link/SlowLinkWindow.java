@@ -12,14 +12,29 @@ final class SlowLinkWindow {
 
     private static final long TARGET_QUEUE_MILLIS = 600;
     private static final long RATE_INTERVAL_MILLIS = 2_000;
+    private static final long MIN_SILENCING_BYTES = 512 << 10;
     private static final long UNLIMITED = Long.MAX_VALUE;
 
     private final RateEstimator deliveries = new RateEstimator(RATE_INTERVAL_MILLIS);
     private long roundTripMillis = MAX_QUEUE_MILLIS;
     private long windowBytes = UNLIMITED;
+    /** True from a silence until a receipt is late. The window then doubles in each round trip. */
+    private boolean isInSlowStart;
 
-    void recordDelivery(long nowMillis, long byteCount) {
+    void recordDelivery(long nowMillis, long byteCount, long byteMillis) {
         deliveries.addBytes(nowMillis, byteCount);
+        if (isInSlowStart && isLimiting() && byteCount > 0) {
+            isInSlowStart = byteMillis / byteCount - roundTripMillis < TARGET_QUEUE_MILLIS;
+            windowBytes += isInSlowStart ? byteCount : 0;
+        }
+    }
+
+    /** Many interleaved chunks can silence the link before any is complete, and would do so again after each reconnection. */
+    void recordSilence(long nowMillis, long inFlightBytes) {
+        if (inFlightBytes >= MIN_SILENCING_BYTES && deliveries.getBytes(nowMillis) == 0) {
+            windowBytes = LinkCapacity.MIN_CHUNK_BYTES;
+            isInSlowStart = true;
+        }
     }
 
     /**
@@ -36,6 +51,7 @@ final class SlowLinkWindow {
                 : Math.max(windowBytes, targetBytes);
         if (windowBytes >= regularMinBytes) {
             windowBytes = UNLIMITED;
+            isInSlowStart = false;
         }
     }
 
