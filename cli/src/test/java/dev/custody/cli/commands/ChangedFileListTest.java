@@ -1,0 +1,277 @@
+package dev.custody.cli.commands;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.ApiError;
+import dev.custody.api.model.BackupChanges;
+import dev.custody.api.model.Json;
+import dev.custody.cli.ApiSamples;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.FakeGateway;
+import dev.custody.cli.Main;
+import dev.custody.cli.ShellScripts;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Runs {@code backup changes --files --since} on the images {@code earlier.img} and {@code later.img}. The command is a child
+ * process, so that its {@code PATH} can have a fake {@code nbdfuse}, which copies an image instead of mounting it.
+ */
+class ChangedFileListTest {
+    private static final String EARLIER_ID = "orders.e1-00000001";
+    private static final String LATER_ID = "orders.e1-00000002";
+
+    /** The size in the backups' specs, which no image exceeds. */
+    private static final long DISK_BYTES = 1L << 30;
+
+    /** Its third and last arguments are the output file and QEMU's options. It ends when its standard input is closed. */
+    private static final String FAKE_NBDFUSE = """
+            #!/bin/bash -e
+            trap '' TERM
+            case ${!#} in
+              *export=backup:%s/*) source_file=earlier.img ;;
+              *export=*) source_file=later.img ;;
+              *) source_file=${!#} && source_file=${source_file##*file.filename=} ;;
+            esac
+            cp -r --sparse=always "$source_file" "$3"
+            touch "${2#--pidfile=}"
+            read -r || rm -r "$3"
+            """.formatted(EARLIER_ID);
+
+    /** {@code files} has the change and the path of each file. */
+    private record Report(int exitCode, List<String> files, String warnings) {}
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private FakeCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new FakeCluster(directory);
+        cluster.north.setHandler("/v1/nodes", _ -> FakeGateway.createNodeList(cluster.north.getUrl()));
+        cluster.south.setHandler(
+                "/v1/backups/" + EARLIER_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "no copy"));
+        cluster.south.setHandler("/v1/backups/" + LATER_ID, _ -> new ApiError(ApiError.Code.UNKNOWN_BACKUP, "no copy"));
+        setBackup(EARLIER_ID, "data");
+        setBackup(LATER_ID, "data");
+        Path program = Files.createDirectory(directory.resolve("bin")).resolve("nbdfuse");
+        Files.setPosixFilePermissions(
+                Files.writeString(program, FAKE_NBDFUSE), PosixFilePermissions.fromString("rwx------"));
+        Files.createDirectory(directory.resolve("root"));
+    }
+
+    @Test
+    void listsDeletedAndModifiedFiles() throws IOException {
+        createExt4Images("for name in a b c; do echo old >$name; done", "-b 4096");
+        editLaterImage("zap_block -f /a -p 1 0\nrm /b");
+
+        assertThat(listFiles(listDifferingBlocks()))
+                .isEqualTo(new Report(ExitCode.DONE, List.of("modified /a", "deleted /b"), ""));
+    }
+
+    /** Every read of a directory fails, as it does for an export whose node has died. */
+    @Test
+    @ExpectedToFail(
+            value = "the exit codes of partx and blkid after a read error are taken for an absent file system",
+            withExceptions = AssertionError.class)
+    void failsWhenDiskCannotBeRead() throws IOException {
+        ShellScripts.runScript(directory, "mkdir earlier.img later.img; touch {earlier,later}.img/entry");
+
+        Report report = listFiles(List.of(new BackupChanges.Range(0, BLOCK_BYTES)));
+
+        assertThat(report.exitCode()).as("exit code of %s", report).isNotEqualTo(ExitCode.DONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "XfsLister takes a file's type from its directory entry, which has none",
+            withExceptions = AssertionError.class)
+    void listsFileInSubdirectoryOfXfsWithoutFtype() throws IOException {
+        ShellScripts.runScript(directory, """
+                create_image() {
+                  printf '%s\\n' /dev/null '0 0' 'd--755 0 0' 'srv d--755 0 0' "$2" '$' '$' >prototype
+                  truncate -s 300M "$1"
+                  mkfs.xfs -q -m crc=0 -n ftype=0 -p prototype "$1"
+                }
+                echo order >content
+                create_image earlier.img ''
+                create_image later.img 'orders.db ---644 0 0 content'
+                """);
+
+        assertThat(listFiles(listDifferingBlocks()).files()).contains("added /srv/orders.db");
+    }
+
+    @Test
+    @ExpectedToFail(value = "fiwalk -I skips every name that starts with $", withExceptions = AssertionError.class)
+    void listsNtfsFileWhoseNameStartsWithDollarSign() throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s 4M earlier.img
+                mkntfs -q -F -f earlier.img
+                cp earlier.img later.img
+                echo rate >content
+                ntfscp later.img content '$rates.xlsx'
+                ntfscp later.img content rates.xlsx
+                """);
+
+        assertThat(listFiles(listDifferingBlocks()).files()).containsExactly("added /$rates.xlsx", "added /rates.xlsx");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the later backup's disks are compared", withExceptions = AssertionError.class)
+    void reportsRemovedDisk() throws IOException {
+        createExt4Images("echo old >a", "-b 4096");
+        setBackup(EARLIER_ID, "data", "archive");
+
+        assertThat(listFiles(List.of()))
+                .satisfiesAnyOf(
+                        report -> assertThat(report.files()).containsExactly("deleted /a"),
+                        report -> assertThat(report.warnings()).contains("archive"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "names are decoded as UTF-8 with replacement, so paths collide",
+            withExceptions = AssertionError.class)
+    void distinguishesLatin1Names() throws IOException {
+        createExt4Images(
+                "for name in $'M\\xfcller' $'M\\xf6ller' $'B\\xe4r' $'B\\xf6r'; do echo old >$name; done", "-b 4096");
+        ShellScripts.runScript(directory, "debugfs -w -R $'rm /M\\xfcller' later.img; rm root/*");
+
+        assertThat(listFiles(listDifferingBlocks()).files())
+                .singleElement()
+                .asString()
+                .startsWith("deleted /M");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "debugfs prints all encrypted names of one length alike, so paths collide",
+            withExceptions = AssertionError.class)
+    void reportsDeletionInEncryptedDirectory() throws IOException {
+        createExt4Images("mkdir payroll; for name in a b c; do echo old >payroll/$name; done", "-b 4096 -O encrypt");
+        editLaterImage("rm /payroll/a");
+        // The flags are EXT4_EXTENTS_FL and EXT4_ENCRYPT_FL.
+        ShellScripts.runScript(
+                directory,
+                "for image in *.img; do debugfs -w -R 'set_inode_field /payroll flags 0x80800' $image; done");
+
+        assertThat(listFiles(listDifferingBlocks()))
+                .satisfiesAnyOf(
+                        report -> assertThat(report.files())
+                                .singleElement()
+                                .asString()
+                                .startsWith("deleted /payroll/"),
+                        report -> assertThat(report.warnings()).contains("encrypt"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a file counts as modified if it overlaps a changed 4 KiB block",
+            withExceptions = AssertionError.class)
+    void omitsUntouchedFilesOfExt4WithSmallBlocks() throws IOException {
+        createExt4Images("for name in {a..i}; do echo old >$name; done", "-b 1024");
+        editLaterImage("zap_block -f /e -p 1 0");
+
+        assertThat(listFiles(listDifferingBlocks()).files()).containsExactly("modified /e");
+    }
+
+    /** After a reseed, the region lists every block as changed. */
+    @Test
+    @ExpectedToFail(
+            value = "a file counts as modified if it overlaps a listed range, whatever its content",
+            withExceptions = AssertionError.class)
+    void omitsUntouchedFilesWhenRangesAreSuperset() throws IOException {
+        createExt4Images("for name in a b c; do echo old >$name; done", "-b 4096");
+        editLaterImage("zap_block -f /a -p 1 0");
+        var wholeDisk = new BackupChanges.Range(0, Files.size(directory.resolve("later.img")));
+
+        assertThat(listFiles(List.of(wholeDisk)).files()).containsExactly("modified /a");
+    }
+
+    /** Creates two equal images with the files that {@code script} writes. */
+    private void createExt4Images(String script, String mke2fsOptions) throws IOException {
+        ShellScripts.runScript(
+                directory,
+                "(cd root; %s)\nmke2fs -q -t ext4 %s -d root earlier.img 16M\ncp earlier.img later.img"
+                        .formatted(script, mke2fsOptions));
+    }
+
+    private void editLaterImage(String debugfsCommands) throws IOException {
+        ShellScripts.runScript(directory, "debugfs -w -f - later.img <<<\"$1\"", debugfsCommands);
+    }
+
+    private void setBackup(String backupId, String... diskNames) {
+        ObjectNode backup = Json.MAPPER.valueToTree(ApiSamples.createBackup(backupId, "north"));
+        var disks = backup.withObject("/spec/servers/0").putArray("disks");
+        for (String diskName : diskNames) {
+            disks.addObject().put("name", diskName).put("size_bytes", DISK_BYTES);
+        }
+        cluster.north.setHandler("/v1/backups/" + backupId, _ -> backup);
+    }
+
+    private List<BackupChanges.Range> listDifferingBlocks() throws IOException {
+        List<BackupChanges.Range> ranges = new ArrayList<>();
+        long sizeBytes = Files.size(directory.resolve("later.img"));
+        try (InputStream earlier = Files.newInputStream(directory.resolve("earlier.img"));
+                InputStream later = Files.newInputStream(directory.resolve("later.img"))) {
+            for (long offset = 0; offset < sizeBytes; offset += BLOCK_BYTES) {
+                if (!Arrays.equals(earlier.readNBytes(BLOCK_BYTES), later.readNBytes(BLOCK_BYTES))) {
+                    ranges.add(new BackupChanges.Range(offset, BLOCK_BYTES));
+                }
+            }
+        }
+        return ranges;
+    }
+
+    private Report listFiles(List<BackupChanges.Range> ranges) throws IOException {
+        cluster.north.setHandler(
+                "/v1/backups/%s/disks/data/changes".formatted(LATER_ID), _ -> new BackupChanges(ranges, DISK_BYTES));
+        String exitCode = ShellScripts.runScript(
+                directory,
+                "PATH=$PWD/bin:$PATH \"$@\" >report.json 2>warnings && echo 0 || echo $?",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xlog:disable",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "--config",
+                "client.yaml",
+                "backup",
+                "changes",
+                LATER_ID,
+                "--files",
+                "--since",
+                EARLIER_ID,
+                "--json");
+        JsonNode result =
+                Json.MAPPER.readTree(directory.resolve("report.json").toFile()).requiredAt("/results/0");
+        List<String> files = result.findParents("path").stream()
+                .map(file -> file.required("change").asText() + " "
+                        + file.required("path").asText())
+                .toList();
+        String warnings = String.join(
+                "\n",
+                Files.readAllLines(directory.resolve("warnings")).stream()
+                        .filter(line -> line.startsWith("warning"))
+                        .toList());
+        return new Report(Integer.parseInt(exitCode.strip()), files, warnings);
+    }
+}
