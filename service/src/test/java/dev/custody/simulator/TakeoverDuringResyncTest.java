@@ -1,0 +1,77 @@
+package dev.custody.simulator;
+
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.custody.control.jobs.JobDefinition;
+import dev.custody.control.jobs.JobSubmitter;
+import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage.DeltaChunk;
+import dev.custody.model.CommandResult;
+import dev.custody.model.CustodyState;
+import dev.custody.model.GroupSpec;
+import dev.custody.model.JobAction;
+import dev.custody.model.Outcome;
+import dev.custody.model.Protection;
+import dev.custody.model.RefusalReason;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A group's custody changes again before a resync has ended. */
+final class TakeoverDuringResyncTest {
+    private final PairFixture pair = new PairFixture();
+
+    @Test
+    @ExpectedToFail(
+            value = "a submission during a cut records no peer epoch, so the peer's first answer counts as confirmed",
+            withExceptions = AssertionError.class)
+    void retriedResyncDoesNotYieldToLaterTakeover() {
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(pair.north, JobAction.RESYNC);
+        JobDefinition resync = pair.north.operator().listJobs().getLast().definition();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, GroupReply.Status::splitBrainRisk);
+
+        new JobSubmitter(pair.north.region().getJobStore())
+                .submitJob(resync.requestId(), resync.parameters(), 2, () -> resync);
+
+        CommandResult result = BackupFixture.awaitResult(pair.north, resync.requestId());
+        assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.EPOCH_CHANGED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "the release needs a cleared flag while the peer is at the fork, and the first delta ends both states",
+            withExceptions = AssertionError.class)
+    void loserCanUseNameAfterSecondTakeoverOfDeletedSurvivor() {
+        GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.north.operator().submitJob(JobAction.DELETE_GROUP, false, pair.north.awaitStatus(GROUP_NAME));
+        pair.awaitStatus(pair.north, GroupReply.Status::deleted);
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.awaitStatus(pair.north, GroupReply.Status::splitBrainRisk);
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.link.setDropFilter(_ -> false);
+        // The delay lets the cut precede north's receipt of the seal.
+        pair.link.setDelay(Duration.ofMillis(750), Duration.ofMillis(750));
+        pair.south.operator().submitJob(JobAction.RESYNC, false, pair.south.awaitStatus(GROUP_NAME));
+        pair.awaitStatus(pair.south, status -> status.state() == CustodyState.STANDBY);
+        pair.cutLink();
+        pair.link.setDelay(Duration.ofMillis(20), Duration.ofMillis(20));
+        pair.runJob(pair.north, JobAction.TAKEOVER);
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.south, status -> status.deleted() && status.peer().protection() == Protection.PROTECTED);
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+
+        CommandResult result = pair.south
+                .awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false))
+                .result();
+
+        assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
+    }
+}
