@@ -2,6 +2,7 @@
 # Declares each incoming live migration to Custody. docs/operating/migration.md describes its installation.
 # libvirt passes DOMAIN OPERATION SUB_OPERATION, and the domain's XML on standard input.
 set -euo pipefail
+usage_exit_code=2
 refused_exit_code=3
 
 [[ $2 == migrate || $2 == stopped ]] || exit 0
@@ -40,15 +41,26 @@ run_handover() {
   "${CUSTODY_COMMAND:-custody}" attachment handover --region "${CUSTODY_REGION:?}" --timeout 30s "$@" -- "$server"
 }
 
-if [[ $2 == migrate ]]; then
-  run_handover --to-node "${CUSTODY_NODE:?}" ${instance_number:+--instance "$instance_number"}
+# Omits the option in $1 if the command rejects it, as it does until both regions have been upgraded from 0.4.0.
+run_handover_with_fallback() {
+  local exit_code=0
+  run_handover "$@" || exit_code=$?
+  ((exit_code == usage_exit_code)) || return "$exit_code"
+  run_handover "${@:2}"
+}
+
+if [[ $2 == migrate && -n $instance_number ]]; then
+  run_handover_with_fallback --instance="$instance_number" --to-node "${CUSTODY_NODE:?}"
+  exit
+elif [[ $2 == migrate ]]; then
+  run_handover --to-node "${CUSTODY_NODE:?}"
   exit
 fi
 
 # Two hosts can use one node, so only the open connections tell which side has stopped. If the target has, that cancels the handover.
 # A hook that runs late finds the next handover, whose source is still attached.
 exit_code=0
-run_handover --to-node "${CUSTODY_NODE:?}" --cancel --if-detached || exit_code=$?
+run_handover_with_fallback --if-detached --cancel --to-node "${CUSTODY_NODE:?}" || exit_code=$?
 if ((exit_code == refused_exit_code)); then
   run_handover --complete --if-detached || (($? == refused_exit_code))
 else

@@ -248,7 +248,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
         };
         handoverTargets.runAfterRecordingRead(call.request(), () -> {
             if (call.request() instanceof GroupRequest.Read read) {
-                rateLimiter.submitRead(read, () -> startRead(caller, read, respond, retryLater));
+                rateLimiter.submitRead(
+                        read, () -> startRead(caller, read, handoverTargets.wrapResponder(read, respond), retryLater));
             } else {
                 cloneRequests.handleRequest(
                         call.request(), startWaiter.wrapResponder(call.request(), respond), retryLater);

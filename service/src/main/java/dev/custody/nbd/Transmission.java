@@ -58,6 +58,8 @@ final class Transmission implements Phase, ShardMemory.Client {
     /** No more requests are read, and the connection closes once those in progress have been answered. */
     private boolean draining;
 
+    private boolean hasReceivedDisconnect;
+
     Transmission(ClientConnection connection, ShardEndpoint shard, DiskHandle disk, Features features) {
         this.connection = connection;
         this.disk = disk;
@@ -149,10 +151,7 @@ final class Transmission implements Phase, ShardMemory.Client {
         }
         Request request = Request.decodeHeader(input, input.readerIndex());
         if (request == null || request.command() == Protocol.CMD_DISC) {
-            // A client that retries on a new connection also sends DISC after an error, as ESHUTDOWN requires of it.
-            if (request != null && !executor.hasEncodedError() && !disk.isRevoked()) {
-                connection.recordDisconnect();
-            }
+            hasReceivedDisconnect = request != null;
             startDraining();
             return Step.PAUSE;
         }
@@ -255,6 +254,10 @@ final class Transmission implements Phase, ShardMemory.Client {
 
     private void closeIfDrained() {
         if (activeRequestCount == 0 && channel.isOpen()) {
+            // A client that retries a failed request on a new connection also sends DISC, before or after that reply.
+            if (hasReceivedDisconnect && !executor.hasEncodedError() && !disk.isRevoked()) {
+                connection.recordDisconnect();
+            }
             connection.closeAfterReplies();
         }
     }

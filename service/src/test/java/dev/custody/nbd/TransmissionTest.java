@@ -311,6 +311,22 @@ final class TransmissionTest {
     }
 
     @Test
+    void keepsAWriterRegisteredIfAnErrorFollowsDisconnect() throws IOException {
+        RawClient client = server.attachClient(EXPORT_NAME, false);
+        server.setStalled(true);
+        client.sendBytes(
+                encodeRequest(Protocol.CMD_WRITE, 0, 0, 1), new byte[] {1}, encodeRequest(Protocol.CMD_DISC, 0, 0, 0));
+        await().until(() -> server.countStalledCalls() == 1);
+
+        server.group.startNewCustody();
+        server.setStalled(false);
+
+        assertThat(client.readSimpleReply()).isEqualTo(Protocol.ESHUTDOWN);
+        assertThat(client.isClosedByServer()).isTrue();
+        await().during(Duration.ofMillis(200)).until(() -> server.group.countUnguardedWriters() == 1);
+    }
+
+    @Test
     void deliversRepliesAlthoughInputFollowsDisconnect() throws IOException {
         RawClient client = server.attachClient(EXPORT_NAME, false);
         server.setStalled(true);

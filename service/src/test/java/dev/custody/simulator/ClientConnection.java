@@ -21,9 +21,17 @@ final class ClientConnection {
     }
 
     ClientConnection(Site site, int nodeIndex, String host, String certificateSubject, String suffix) {
+        this(
+                site,
+                nodeIndex,
+                host,
+                certificateSubject,
+                ExportName.parseName(PairFixture.GROUP_NAME + "/data" + suffix));
+    }
+
+    ClientConnection(Site site, int nodeIndex, String host, String certificateSubject, ExportName export) {
         this.site = site;
         process = site.region().listNodes().get(nodeIndex).getProcess();
-        ExportName export = ExportName.parseName(PairFixture.GROUP_NAME + "/data" + suffix);
         result = awaitCallback(
                 callback -> process.gateway().attachDisk(export, host + ":4711", certificateSubject, callback));
     }
@@ -34,11 +42,19 @@ final class ClientConnection {
 
     /** Returns the error, or null. */
     DiskError writeByte(long offset) {
-        return awaitCallback(callback -> getHandle().writeData(offset, new byte[] {1}, callback));
+        return writeData(offset, new byte[] {1});
+    }
+
+    DiskError writeData(long offset, byte[] data) {
+        return awaitCallback(callback -> getHandle().writeData(offset, data, callback));
     }
 
     void readByte(long offset) {
-        this.<GroupReply.Data>awaitCallback(callback -> getHandle().readData(offset, 1, callback));
+        readRange(offset, 1);
+    }
+
+    void readRange(long offset, int length) {
+        this.<GroupReply.Data>awaitCallback(callback -> getHandle().readData(offset, length, callback));
     }
 
     void sendDisconnect() {

@@ -8,9 +8,13 @@ import dev.custody.gateway.AttachResult;
 import dev.custody.gateway.DiskHandle;
 import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
+import dev.custody.group.rpc.ExternalClient;
+import dev.custody.group.state.GroupState;
 import dev.custody.model.Names;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -138,10 +142,10 @@ final class DiskSet {
     private Consumer<DiskError> createWriteCallback(Runnable next) {
         BooleanSupplier mayLackSpace = process.region().watchSpaceShortage();
         // A write that was sent before the recovery is fenced instead.
-        boolean isUncleared = wasUnclearedAtAttach || isUncleared();
+        boolean mayBeRefused = wasUnclearedAtAttach || isUncleared() || awaitsConfirmation();
         return error -> {
             if ((error == DiskError.NO_SPACE && mayLackSpace.getAsBoolean())
-                    || (error == DiskError.STALE_CLIENTS && (isUncleared || hasResumedFromDisks()))) {
+                    || (error == DiskError.STALE_CLIENTS && (mayBeRefused || awaitsConfirmation()))) {
                 continueIf(false, next);
             } else {
                 continueUnlessFailed(error, next);
@@ -149,16 +153,16 @@ final class DiskSet {
         };
     }
 
-    /** Such a group refuses writes in a long cut. A refusal that outlasts the cut fails the run's final check. */
-    private boolean hasResumedFromDisks() {
-        return process
-                .region()
-                .getCatalog()
-                .getPlacement(Names.deriveGroupId(attachedGroupName))
-                .recovery()
-                .gaps()
-                .stream()
-                .anyMatch(gap -> gap.lastPosition().index() > 0);
+    /** Returns whether the group has resumed from its disks, and neither the peer nor a clear has confirmed them since. */
+    private boolean awaitsConfirmation() {
+        UUID groupId = Names.deriveGroupId(attachedGroupName);
+        return process.region().listNodes().stream()
+                .filter(SimulatedNode::isAlive)
+                .flatMap(node -> node.findGroupState(groupId).stream())
+                .max(Comparator.comparingLong(GroupState::getLogIndex))
+                .filter(state ->
+                        state.getExternalClients().awaitsConfirmation(new ExternalClient(0, null, null, false, null)))
+                .isPresent();
     }
 
     private boolean isUncleared() {

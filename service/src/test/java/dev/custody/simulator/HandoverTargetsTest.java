@@ -3,11 +3,17 @@ package dev.custody.simulator;
 import static dev.custody.model.ServerAction.CANCEL_HANDOVER;
 import static dev.custody.model.ServerAction.COMPLETE_HANDOVER;
 import static dev.custody.model.ServerAction.DECLARE_HANDOVER;
+import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.ServerAction;
+import dev.custody.model.ServerSpec;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,21 +57,102 @@ final class HandoverTargetsTest {
         ClientConnection source = connectDisk(0, "@1/7");
         declareHandover(1, null);
         ClientConnection coldStart = connectDisk(1, "@1/8");
-        coldStart.readByte(0);
+        coldStart.readByte(512);
         assertThat(source.writeByte(4096)).isNull();
 
-        assertThat(source.writeByte(0)).isNotNull();
+        assertThat(source.writeByte(512)).isNotNull();
 
-        assertThat(coldStart.writeByte(0)).isNull();
+        assertThat(coldStart.writeByte(512)).isNull();
+    }
+
+    @Test
+    void undeclaredTargetProbesTheFirstSectorWithoutFencingTheSource() {
+        ClientConnection source = connectDisk(0, "@1/7");
+        declareHandover(1, null);
+        connectDisk(1, "@1/8").readByte(511);
+
+        assertThat(source.writeByte(511)).isNull();
+    }
+
+    @Test
+    void undeclaredTargetOpensAQcow2ImageWithoutFencingTheSource() {
+        ClientConnection source = connectDisk(0, "@1/7");
+        assertThat(source.writeData(0, new byte[] {'Q', 'F', 'I', (byte) 0xfb})).isNull();
+        declareHandover(1, null);
+        ClientConnection target = connectDisk(1, "@1/8");
+        target.readRange(0, 112);
+        for (int readIndex = 0; readIndex < 100; readIndex++) {
+            target.readByte(4096 + readIndex);
+        }
+
+        assertThat(source.writeByte(4096)).isNull();
+
+        assertThat(target.writeByte(4096)).isNull();
+        assertThat(source.writeByte(4096)).isNotNull();
+    }
+
+    @Test
+    void sourceReconnectsWithoutCancellingTheHandoverToAnotherInstance() {
+        connectGuest(0, "@1/7").closeConnections();
+        declareHandover(1, 8L);
+        GuestConnections target = connectGuest(1, "@1/8");
+
+        assertThat(connectGuest(0, "@1/7").countWritableDisks()).isEqualTo(2);
+
+        assertThat(target.countWritableDisks()).isEqualTo(2);
+    }
+
+    @Test
+    void definitionWithTheSameDisksKeepsTheHandover() {
+        connectGuest(0, "@1/7");
+        declareHandover(1, 8L);
+        GuestConnections target = connectGuest(1, "@1/8");
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        var server = new ServerSpec(spec.servers().getFirst().name(), 2, null, Map.of(), Map.of(), spec.listDisks());
+
+        north.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+
+        assertThat(north.awaitDetail(GROUP_NAME).spec().servers()).containsExactly(server);
+        assertThat(target.countWritableDisks()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void targetThatLostItsConnectionsWritesAfterTheExpiryUnlessCancelled(boolean isCancelled) {
+        GuestConnections source = connectGuest(0, "@1/7");
+        declareHandover(1, 8L);
+        connectGuest(1, "@1/8").closeConnections();
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+        assertThat(source.countWritableDisks()).isEqualTo(2);
+        if (isCancelled) {
+            assertThat(migrations.changeServer(CANCEL_HANDOVER, null)).isNull();
+        }
+
+        GuestConnections target = connectGuest(1, "@1/8");
+
+        assertThat(source.countWritableDisks()).isEqualTo(isCancelled ? 2 : 0);
+        assertThat(target.countWritableDisks()).isEqualTo(isCancelled ? 0 : 2);
+    }
+
+    @Test
+    void declaredTargetThatFirstAttachesAfterTheExpiryIsRefused() {
+        GuestConnections source = connectGuest(0, "@1/7");
+        declareHandover(1, 8L);
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        assertThat(connectDisk(1, "@1/8").isAttached()).isFalse();
+
+        assertThat(source.countWritableDisks()).isEqualTo(2);
     }
 
     @Test
     void declaredTargetReadsWithoutFencingTheSource() {
         ClientConnection source = connectDisk(0, "@1/7");
         declareHandover(1, 8L);
-        connectDisk(1, "@1/8").readByte(0);
+        connectDisk(1, "@1/8").readByte(512);
 
-        assertThat(source.writeByte(0)).isNull();
+        assertThat(source.writeByte(512)).isNull();
     }
 
     @Test

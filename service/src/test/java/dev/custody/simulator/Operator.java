@@ -86,19 +86,32 @@ final class Operator {
         }
     }
 
-    /** Runs {@code attachment clear} in the background, again and again until it is done. */
+    /** Runs {@code attachment clear} in the background, again and again until it is done. It uses force only after a refusal that names a connected client. */
     void clearAttachments(String groupName, Runnable onDone) {
+        clearAttachments(groupName, false, onDone);
+    }
+
+    private void clearAttachments(String groupName, boolean force, Runnable onDone) {
         var reply = region.callGroup(groupName, new GroupRequest.GetQuickStatus());
         scheduler.schedule(STATUS_TIMEOUT, () -> {
             if (reply.state() != Future.State.SUCCESS) {
-                clearAttachments(groupName, onDone);
+                clearAttachments(groupName, force, onDone);
                 return;
             }
-            var parameters = new JobParameters(JobAction.CLEAR_ATTACHMENTS, true, groupName);
+            var parameters = new JobParameters(JobAction.CLEAR_ATTACHMENTS, force, groupName);
             String requestId = submitJob(parameters, reply.join(), null);
             backgroundRequestIds.add(requestId);
-            watchJob(requestId, onDone, () -> clearAttachments(groupName, onDone));
+            watchJob(
+                    requestId,
+                    onDone,
+                    () -> clearAttachments(groupName, force || namesConnectedClient(requestId), onDone));
         });
+    }
+
+    private boolean namesConnectedClient(String requestId) {
+        CommandResult result = RegionRecord.getResult(region.getJobStore().findJob(requestId));
+        return result.reason() == RefusalReason.CLIENTS_ATTACHED
+                && result.message().matches(".* are still connected in [a-z]+: .+ [(]disk .*");
     }
 
     private String submitJob(String requestId, JobParameters parameters, Status status, PlannedCustody planned) {

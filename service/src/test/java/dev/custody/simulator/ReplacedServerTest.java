@@ -3,11 +3,13 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.ServerAction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,6 +42,39 @@ final class ReplacedServerTest {
         returned.closeSocket();
         north.clearAttachments(GROUP_NAME);
         connectAndWrite(0, FIRST_HOST, suffix);
+    }
+
+    @Test
+    void fencesAReplacedServerFromItsOtherDiskAndAdmitsItsSuccessorThere() {
+        ExportName otherDisk = ExportName.parseName(GROUP_NAME + "/log@1");
+        var replaced = new ClientConnection(north, 0, FIRST_HOST, null, otherDisk);
+        assertThat(replaced.writeByte(0)).isNull();
+        connectAndWrite(0, FIRST_HOST, "@1");
+        var successor = new ClientConnection(north, 1, SECOND_HOST, null, otherDisk);
+        connectAndWrite(1, SECOND_HOST, "@1");
+
+        assertThat(replaced.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+
+        // The refused write has replaced the disk's session, so the successor must reconnect.
+        assertThat(successor.writeByte(0)).isEqualTo(DiskError.STALE_ATTACHMENT);
+        assertThat(new ClientConnection(north, 1, SECOND_HOST, null, otherDisk).writeByte(0))
+                .isNull();
+    }
+
+    @Test
+    void replacedServerCannotTakeItsSuccessorsHandover() {
+        connectAndWrite(0, FIRST_HOST, "@1");
+        ClientConnection successor = connectAndWrite(1, SECOND_HOST, "@1");
+        String nodeName = north.region().listNodes().getFirst().getName();
+        assertThat(new MigrationFixture(north).changeServer(ServerAction.DECLARE_HANDOVER, nodeName))
+                .isNull();
+
+        assertThat(new ClientConnection(north, 0, FIRST_HOST, "@1").isAttached())
+                .isFalse();
+
+        var target = new ClientConnection(north, 0, "192.0.2.3", "@1");
+        assertThat(successor.writeByte(0)).isNull();
+        assertThat(target.writeByte(0)).isNull();
     }
 
     @Test

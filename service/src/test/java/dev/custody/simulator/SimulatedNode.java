@@ -2,6 +2,7 @@ package dev.custody.simulator;
 
 import dev.custody.control.jobs.JobController;
 import dev.custody.gateway.Gateway;
+import dev.custody.group.ReplicaStates;
 import dev.custody.group.Shard;
 import dev.custody.group.delta.EncoderResources;
 import dev.custody.group.delta.TransferOptions;
@@ -9,6 +10,7 @@ import dev.custody.group.delta.TransferScheduler;
 import dev.custody.group.primary.NodeBranchLoad;
 import dev.custody.group.primary.ShardContext;
 import dev.custody.group.rpc.GroupClient;
+import dev.custody.group.state.GroupState;
 import dev.custody.mirror.link.FlowScheduler;
 import dev.custody.mirror.link.LinkCoordinator;
 import dev.custody.model.NodeId;
@@ -24,7 +26,9 @@ import dev.custody.storage.StorageOptions;
 import dev.custody.storage.engine.DiskShardStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -74,6 +78,10 @@ final class SimulatedNode {
 
     InMemoryVolume getVolume() {
         return volume;
+    }
+
+    Optional<GroupState> findGroupState(UUID groupId) {
+        return ReplicaStates.findState(replicaManager, groupId);
     }
 
     boolean isAlive() {

@@ -1,5 +1,7 @@
 package dev.custody.cli.client;
 
+import dev.custody.api.model.AttachmentList;
+import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupRecoveryRequest;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.NodeChangeView;
@@ -14,11 +16,14 @@ import dev.custody.api.model.ServerChangeView;
 import dev.custody.api.model.ServerList;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.Names;
+import dev.custody.model.ServerSpec;
 import dev.custody.model.ServerStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Drains, maintains and removes one region's nodes, and recovers its groups and its ZooKeeper quorum. */
@@ -77,6 +82,31 @@ public final class MaintenanceClient {
 
     public ServerList listServers(@Nullable String groupName) {
         return retrier.retryRequest(() -> region.listServers(groupName));
+    }
+
+    public int readFeatureLevel() {
+        return retrier.retryRequest(region::getStatus).featureLevel();
+    }
+
+    /** Returns null unless each of the server's disks has one writable connection, and all are to the same node. */
+    public @Nullable String findSoleWritingNode(String groupName, String serverName) {
+        ServerSpec server = retrier.retryRequest(() -> region.findGroup(groupName))
+                .map(GroupDetail::spec)
+                .map(spec -> spec.findServer(serverName))
+                .orElse(null);
+        if (server == null) {
+            return null;
+        }
+        AttachmentList list = retrier.retryRequest(() -> region.listAttachments(groupName));
+        List<AttachmentList.Entry> writers = list.attachments().stream()
+                .filter(entry -> entry.writable() && server.listDiskNames().contains(entry.disk()))
+                .toList();
+        Set<String> nodeNames = writers.stream().map(AttachmentList.Entry::node).collect(Collectors.toSet());
+        return list.unreachableNodes().isEmpty()
+                        && writers.size() == server.disks().size()
+                        && nodeNames.size() == 1
+                ? writers.getFirst().node()
+                : null;
     }
 
     public ServerChangeView changeServer(

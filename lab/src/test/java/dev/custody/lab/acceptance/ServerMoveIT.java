@@ -71,6 +71,7 @@ class ServerMoveIT {
             connectGateway(1).close();
             runHook("north-2", "stopped");
             assertThat(readServer(0).handover().phase()).isEqualTo(Phase.CANCELLED);
+            checkCancellationFencesAttachedTarget(source);
             // The next target shares the source's node.
             runHook("north-1", "migrate");
             try (NbdClient target = connectGateway(0)) {
@@ -84,6 +85,17 @@ class ServerMoveIT {
                 target.write(0, DATA);
                 checkCompletionFencesAttachedSource(target);
             }
+        }
+    }
+
+    private void checkCancellationFencesAttachedTarget(NbdClient source) throws Exception {
+        runHook("north-2", "migrate");
+        try (NbdClient target = connectGateway(1)) {
+            cluster.runCustody("attachment", "handover", "--region", NORTH, "--cancel", "orders/db")
+                    .assertSuccess();
+
+            assertThatIOException().isThrownBy(() -> target.write(0, DATA));
+            source.write(0, DATA);
         }
     }
 

@@ -109,8 +109,8 @@ record ClearAttachmentsAction(
                 || (client.externalClient() != null
                         && layout != null
                         && entries.fenced() != null
-                        && state.getExternalClients()
-                                .isFenced(layout.diskNames().indexOf(client.diskName()), client.externalClient()));
+                        && state.isClientFenced(
+                                layout.diskNames().indexOf(client.diskName()), client.externalClient()));
     }
 
     /** The text identifies the entries, also where it omits some. */

@@ -86,7 +86,8 @@ public record ServerChanges(PrimaryContext context, ServerControl servers, HeldM
             Consumer<GroupReply> respond) {
         Handover latest = context.getProposed().getHandovers().findHandover(request.serverName());
         boolean isPlainCancellation = request.action() == ServerAction.CANCEL_HANDOVER && !request.ifDetached();
-        if (latest == null || latest.guard() == null || isPlainCancellation) {
+        // One that was declared below feature level 2 has no guard.
+        if (latest == null || (latest.guard() == null && !request.ifDetached()) || isPlainCancellation) {
             decideChange(request, null, respond);
         } else {
             targets.removeClosedTargets(clientCheck.<RegionAttachments>deferAttachesUntil(
@@ -173,11 +174,18 @@ public record ServerChanges(PrimaryContext context, ServerControl servers, HeldM
     /** A cancellation fences the target, and a completion every other connection. */
     private @Nullable String checkDetached(
             Handover handover, boolean completes, @Nullable RegionAttachments attachments) {
-        if (attachments == null || handover.guard() == null) {
-            return "--if-detached needs an external handover that was declared while all nodes of both regions ran release 0.5.0";
+        if (attachments == null || handover.status().kind() != Kind.EXTERNAL) {
+            return "--if-detached applies only to the handover of an external server";
         }
         if (!completes) {
-            return handover.targets().isEmpty() ? null : "its target may still be attached";
+            boolean isNodeSilent =
+                    attachments.unreachableNodes().contains(handover.status().toNode());
+            return handover.targets().values().stream()
+                            .anyMatch(target -> handover.guard() != null
+                                    || isNodeSilent
+                                    || attachments.containsConnection(target.connectionId()))
+                    ? "its target may still be attached"
+                    : null;
         }
         List<String> diskNames = handover.diskNumbers().stream()
                 .map(getLayout().diskNames()::get)
@@ -213,7 +221,8 @@ public record ServerChanges(PrimaryContext context, ServerControl servers, HeldM
                     ? null
                     : "its handover to node %s has already fenced the source".formatted(status.toNode());
         }
-        if (handover.hasPhase(Phase.CANCELLED)) {
+        // The cancellation of an expired handover fences its target's number.
+        if (handover.hasPhase(Phase.CANCELLED) && (completes || handover.guard() == null)) {
             return completes ? "its handover was cancelled: " + status.reason() : null;
         }
         if (completes && status.kind() != Kind.EXTERNAL) {

@@ -226,11 +226,17 @@ public final class DiskWriter {
         return null;
     }
 
-    /** The client of a handover's target may have left it for this connection, so that the target's write would be a late one. */
+    /**
+     * The client of a handover's target may have left it for this connection, so that the target's write would be a late one.
+     * A connection with another instance number belongs to another client.
+     */
     private void cancelOlderHandover(Attachment attachment) {
         Handover handover = context.getProposed().getHandovers().findPendingHandover(attachment.diskNumber());
         Handover.Target target = handover == null ? null : handover.targets().get(attachment.diskNumber());
-        if (handover != null && target != null && attachment.logIndex() >= target.logIndex()) {
+        if (handover != null
+                && target != null
+                && attachment.logIndex() >= target.logIndex()
+                && (handover.guard() == null || !target.isOtherInstance(attachment))) {
             context.propose(new GroupCommand.CancelHandover(
                     handover.serverName(), "a connection that is newer than the target's has written"));
         }

@@ -3,6 +3,7 @@ package dev.custody.group.io;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.AttachmentQueries;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.group.state.DiskOwners;
@@ -11,6 +12,7 @@ import dev.custody.group.state.GroupState;
 import dev.custody.group.state.Handover;
 import dev.custody.model.HandoverStatus.Phase;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,11 @@ public final class HandoverTargets {
 
     /** A migration's target only probes its disks until the source has stopped. */
     private static final int MAX_READ_COUNT = 64;
+
+    /** A hypervisor reads this many bytes to guess a disk's format and geometry, and does not cache them. */
+    private static final int PROBE_BYTES = 512;
+
+    private static final byte[] QCOW2_MAGIC = {'Q', 'F', 'I', (byte) 0xfb};
 
     private final PrimaryContext context;
     private final AttachmentQueries queries;
@@ -73,6 +80,19 @@ public final class HandoverTargets {
         return mayOwnDisk;
     }
 
+    /**
+     * Returns whether the connection would be the target of a handover, but may belong to a replaced server. Its attach must fail,
+     * so that a migration does too, before the guest arrives.
+     */
+    boolean isFencedTarget(GroupRequest.Connection connection, Attachment attachment) {
+        GroupState state = context.getProposed();
+        Handover handover = state.getHandovers().findPendingHandover(attachment.diskNumber());
+        return handover != null
+                && handover.status().toNode().equals(connection.nodeName())
+                && !handover.hasTarget(attachment.diskNumber(), connection.connectionId())
+                && state.isClientFenced(attachment.diskNumber(), attachment.client());
+    }
+
     /** Returns whether {@code instanceNumber} is that of a pending handover's target, which takes the disk only at the fence. */
     boolean isTargetNumber(int diskNumber, long instanceNumber) {
         Handover handover = context.getProposed().getHandovers().findPendingHandover(diskNumber);
@@ -110,6 +130,25 @@ public final class HandoverTargets {
             case GroupRequest.ListAllocation list -> recordRead(list.attachment(), list.offset(), list.length(), task);
             default -> task.run();
         }
+    }
+
+    /** Returns a responder that first logs it if an undeclared instance has read the header of a qcow2 image. */
+    public Consumer<GroupReply> wrapResponder(GroupRequest.Read read, Consumer<GroupReply> respond) {
+        if (read.offset() != 0 || read.attachment().handoverConnectionId() == null) {
+            return respond;
+        }
+        return reply -> {
+            if (reply instanceof GroupReply.Data data
+                    && Arrays.equals(Arrays.copyOf(data.data(), QCOW2_MAGIC.length), QCOW2_MAGIC)
+                    && !context.isStopped()
+                    && isUndeclaredInstance(context.getProposed(), read.attachment())) {
+                context.propose(
+                        new GroupCommand.RecordQcow2Disk(read.attachment().diskNumber()));
+                context.getLog().runAfterCommit(() -> respond.accept(reply));
+            } else {
+                respond.accept(reply);
+            }
+        };
     }
 
     /** Returns the pending handover whose undeclared instance has read a byte of {@code write}, or null. */
@@ -151,9 +190,7 @@ public final class HandoverTargets {
             if (nowMillis >= checkMillisByLogIndex.computeIfAbsent(handover.logIndex(), _ -> nextMillis)) {
                 checkMillisByLogIndex.put(handover.logIndex(), nextMillis);
                 if (handover.targets().isEmpty()) {
-                    context.propose(new GroupCommand.CancelHandover(
-                            handover.serverName(),
-                            "no target was attached for %d s".formatted(TARGET_TIMEOUT.toSeconds())));
+                    expireHandover(handover);
                 } else {
                     removeClosedTargets(_ -> {});
                 }
@@ -161,8 +198,17 @@ public final class HandoverTargets {
         }
     }
 
+    /** A target that has lost its connection reconnects only when the guest arrives, and must then be able to claim the disks. */
+    private void expireHandover(Handover handover) {
+        String reason = "no target was attached for %d s".formatted(TARGET_TIMEOUT.toSeconds());
+        context.propose(
+                handover.guard() != null && handover.guard().wasAdmitted()
+                        ? new GroupCommand.ExpireHandover(handover.serverName(), reason)
+                        : new GroupCommand.CancelHandover(handover.serverName(), reason));
+    }
+
     private void recordRead(Attachment attachment, long offset, long length, Runnable task) {
-        if (!isUndeclaredInstance(context.getCommitted(), attachment)) {
+        if (offset + length <= PROBE_BYTES || !isUndeclaredInstance(context.getCommitted(), attachment)) {
             task.run();
             return;
         }
@@ -189,6 +235,7 @@ public final class HandoverTargets {
         return handover != null
                 && handover.guard() != null
                 && !handover.guard().isDeclared()
+                && !handover.guard().qcow2DiskNumbers().contains(attachment.diskNumber())
                 && handover.hasTarget(attachment.diskNumber(), attachment.handoverConnectionId())
                 && state.getOwners().isFenced(attachment);
     }

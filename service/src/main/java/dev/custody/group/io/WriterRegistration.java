@@ -38,6 +38,7 @@ public record WriterRegistration(
             targets.removeClosedTargets(_ -> callback.accept(null));
         } else if (writer != null
                 && hasFencedClient(writer, connection)
+                && !context.getProposed().isClientFenced(attachment.diskNumber(), writer.toClient())
                 && !context.getProposed().refusesWrites(attachment)) {
             findRival(writer.connectionId(), true, callback);
         } else {
@@ -55,6 +56,12 @@ public record WriterRegistration(
         Attachment attachment = reply.attachment();
         if (attachment == null) {
             respond.accept(reply);
+            return;
+        }
+        if (request.connection() != null && targets.isFencedTarget(request.connection(), attachment)) {
+            respond.accept(refuseInstance(
+                    "this client is fenced from disk %s of group %s, so it cannot be a handover's target; stop the replaced server and run `custody attachment clear`, or use an instance number"
+                            .formatted(request.diskName(), context.getGroupName())));
             return;
         }
         if (request.unguardedWriter() != null) {

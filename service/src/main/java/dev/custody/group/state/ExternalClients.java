@@ -12,8 +12,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unmanaged clients of the disks' present content, and those among them that are fenced. A writer is fenced from a disk
- * once a client with another identity has written to it, because the cache of the first is then outdated.
+ * The unmanaged clients of the disks' present content, and those among them that are fenced. A writer is fenced from its
+ * server's disks once a client with another identity has written to one, because the cache of the first is then outdated.
  */
 public final class ExternalClients {
     private static final int MAX_REPLACED_WRITER_COUNT = 1024;
@@ -24,7 +24,11 @@ public final class ExternalClients {
             @Stored("connectionId") long connectionId,
             @Stored("identity") String identity,
             @Stored("epoch") long epoch,
-            @Stored("timeMillis") long timeMillis) {}
+            @Stored("timeMillis") long timeMillis) {
+        public ExternalClient toClient() {
+            return new ExternalClient(connectionId, identity, epoch, false, null);
+        }
+    }
 
     @Stored("epochClientDiskNumbers")
     private final Set<Integer> epochClientDiskNumbers = new TreeSet<>();
@@ -73,14 +77,31 @@ public final class ExternalClients {
         return writer != null && writer.connectionId() == connectionId;
     }
 
-    /** Returns whether {@code client} may be a writer that another one has replaced. */
-    public boolean isFenced(int diskNumber, ExternalClient client) {
+    /** Returns whether {@code client} may be a writer that another one has replaced, on this disk or on another of its server. */
+    boolean isFenced(int diskNumber, ExternalClient client, @Nullable Layout layout) {
         return !replacedWriters.isEmpty()
-                && !isWriter(diskNumber, client.connectionId())
                 && replacedWriters.stream()
+                        .filter(replaced -> replaced.identity().equals(client.identity())
+                                && client.mayHaveAttachedAt(replaced.epoch()))
                         .anyMatch(replaced -> replaced.diskNumber() == diskNumber
-                                && replaced.identity().equals(client.identity())
-                                && client.mayHaveAttachedAt(replaced.epoch()));
+                                ? !isWriter(diskNumber, client.connectionId())
+                                : hasSuccessor(replaced) && shareServer(layout, diskNumber, replaced.diskNumber()));
+    }
+
+    /** A successor with the same identity would be fenced too, and one that has sent DISC needs no other disk. */
+    private boolean hasSuccessor(Writer replaced) {
+        Writer writer = writers.get(replaced.diskNumber());
+        return writer != null && !writer.identity().equals(replaced.identity());
+    }
+
+    private static boolean shareServer(@Nullable Layout layout, int firstDiskNumber, int secondDiskNumber) {
+        if (layout == null || firstDiskNumber < 0) {
+            return false;
+        }
+        List<String> diskNames = List.of(
+                layout.diskNames().get(firstDiskNumber), layout.diskNames().get(secondDiskNumber));
+        return layout.spec().servers().stream()
+                .anyMatch(server -> server.listDiskNames().containsAll(diskNames));
     }
 
     List<String> listFencedClients(@Nullable Layout layout) {

@@ -194,6 +194,16 @@ public sealed interface GroupCommand {
     @Stored("RecordTargetRead")
     record RecordTargetRead(@Stored("read") Handover.TargetRead read) implements HandoverCommand {}
 
+    /** The handover's target has read the header of a qcow2 image. From feature level 2 on. */
+    @Stored("RecordQcow2Disk")
+    record RecordQcow2Disk(@Stored("diskNumber") int diskNumber) implements HandoverCommand {}
+
+    /** Ends a handover, and lets its target's instance number claim the disks at its next attach. From feature level 2 on. */
+    @Stored("ExpireHandover")
+    record ExpireHandover(
+            @Stored("serverName") String serverName,
+            @Stored("reason") String reason) implements HandoverCommand {}
+
     /** Fences every connection to the server's disks except the admitted ones. {@code audit} is null below feature level 2. */
     @Stored("CompleteHandover")
     record CompleteHandover(

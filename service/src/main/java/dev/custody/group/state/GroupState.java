@@ -353,10 +353,14 @@ public final class GroupState {
         if (unguardedWriters.refusesWrites(attachment) || (client != null && client.isStale())) {
             return true;
         }
+        return attachment.handoverConnectionId() == null && isClientFenced(attachment.diskNumber(), client);
+    }
+
+    /** Returns whether {@code client} may be a server that another one has replaced. */
+    public boolean isClientFenced(int diskNumber, @Nullable ExternalClient client) {
         return client != null
                 && externalClients != null
-                && attachment.handoverConnectionId() == null
-                && externalClients.isFenced(attachment.diskNumber(), client);
+                && externalClients.isFenced(diskNumber, client, chain.getLayout());
     }
 
     /** Names the clients that could reconnect in this region. {@code recoveryTerm} is the placement's. */

@@ -2,6 +2,7 @@ package dev.custody.group.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.custody.group.rpc.Attachment;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.Stored;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logIndex that of the declaration
  * @param targets the admitted connections, by disk number
- * @param guard that of a pending external handover; null if it was declared below feature level 2
+ * @param guard that of a pending external handover, or of one that has expired without fencing its target; null if it was declared below feature level 2
  */
 public record Handover(
         @Stored("logIndex") long logIndex,
@@ -39,26 +40,36 @@ public record Handover(
     public record Target(
             @Stored("connectionId") long connectionId,
             @Stored("instanceNumber") @Nullable Long instanceNumber,
-            @Stored("logIndex") long logIndex) {}
+            @Stored("logIndex") long logIndex) {
+        public boolean isOtherInstance(Attachment attachment) {
+            return instanceNumber != null
+                    && (attachment.server() == null
+                            || !instanceNumber.equals(attachment.server().instanceNumber()));
+        }
+    }
 
     /**
      * Keeps a target with a higher instance number from writing on outdated content.
      *
      * @param instanceNumber the declared one, or else the highest that has been admitted. A cancellation fences it
      * @param reads those of an undeclared instance. It may be a cold start, which caches what it reads
+     * @param wasAdmitted whether that instance has attached, so that a migration may be in progress
+     * @param qcow2DiskNumbers the disks whose reads are not recorded, because a migration's target reads their metadata too
      */
     public record TargetGuard(
             @Stored("instanceNumber") @Nullable Long instanceNumber,
             @Stored("isDeclared") boolean isDeclared,
-            @Stored("reads") List<TargetRead> reads) {
+            @Stored("reads") List<TargetRead> reads,
+            @Stored("wasAdmitted") boolean wasAdmitted,
+            @Stored("qcow2DiskNumbers") List<Integer> qcow2DiskNumbers) {
         public static TargetGuard create(@Nullable Long declaredNumber) {
-            return new TargetGuard(declaredNumber, declaredNumber != null, List.of());
+            return new TargetGuard(declaredNumber, declaredNumber != null, List.of(), false, List.of());
         }
 
         private TargetGuard addInstance(@Nullable Long number) {
-            return number == null || (instanceNumber != null && instanceNumber >= number)
+            return number == null || (instanceNumber != null && instanceNumber > number)
                     ? this
-                    : new TargetGuard(number, isDeclared, reads);
+                    : new TargetGuard(number, isDeclared, reads, true, qcow2DiskNumbers);
         }
     }
 
@@ -104,8 +115,39 @@ public record Handover(
         TargetGuard oldGuard = requireNonNull(guard);
         List<TargetRead> reads =
                 Stream.concat(oldGuard.reads().stream(), Stream.of(read)).toList();
-        var newGuard = new TargetGuard(oldGuard.instanceNumber(), oldGuard.isDeclared(), reads);
+        var newGuard = new TargetGuard(
+                oldGuard.instanceNumber(),
+                oldGuard.isDeclared(),
+                reads,
+                oldGuard.wasAdmitted(),
+                oldGuard.qcow2DiskNumbers());
         return new Handover(logIndex, serverName, status, diskNumbers, instances, targets, newGuard);
+    }
+
+    Handover addQcow2Disk(int diskNumber) {
+        TargetGuard oldGuard = requireNonNull(guard);
+        var newGuard = new TargetGuard(
+                oldGuard.instanceNumber(),
+                oldGuard.isDeclared(),
+                oldGuard.reads().stream()
+                        .filter(read -> read.diskNumber() != diskNumber)
+                        .toList(),
+                oldGuard.wasAdmitted(),
+                Stream.concat(oldGuard.qcow2DiskNumbers().stream(), Stream.of(diskNumber))
+                        .toList());
+        return new Handover(logIndex, serverName, status, diskNumbers, instances, targets, newGuard);
+    }
+
+    /** Keeps the guard, so that a later cancellation still fences the target's number. */
+    Handover endWithoutFence(String reason) {
+        return new Handover(
+                logIndex,
+                serverName,
+                status.withPhase(Phase.CANCELLED, reason),
+                diskNumbers,
+                instances,
+                Map.of(),
+                guard);
     }
 
     Handover endWithPhase(Phase phase, String reason) {

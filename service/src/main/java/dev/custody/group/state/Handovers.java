@@ -116,6 +116,13 @@ public final class Handovers {
                 Handover handover = requireNonNull(findPendingHandover(read.diskNumber()));
                 handovers.put(handover.serverName(), handover.addRead(read));
             }
+            case GroupCommand.RecordQcow2Disk(int diskNumber) -> {
+                Handover handover = requireNonNull(findPendingHandover(diskNumber));
+                handovers.put(handover.serverName(), handover.addQcow2Disk(diskNumber));
+            }
+            case GroupCommand.ExpireHandover(String serverName, String reason) ->
+                handovers.put(
+                        serverName, requireNonNull(handovers.get(serverName)).endWithoutFence(reason));
             case GroupCommand.CompleteHandover(String serverName, var _) ->
                 completeHandover(requireNonNull(handovers.get(serverName)), state);
             case GroupCommand.CancelHandover(String serverName, String reason, var _) ->
@@ -134,7 +141,7 @@ public final class Handovers {
             ServerSpec previous =
                     previousLayout == null ? null : previousLayout.spec().findServer(name);
             ServerSpec server = layout == null ? null : layout.spec().findServer(name);
-            if (Objects.equals(previous, server)) {
+            if (Objects.equals(previous, server) || keepsExternalDisks(handover, previous, server)) {
                 continue;
             }
             logIndex = index;
@@ -149,6 +156,16 @@ public final class Handovers {
                 handovers.remove(name);
             }
         }
+    }
+
+    /** An external hypervisor does not notice a cancellation, and would complete its migration to a fenced target. */
+    private static boolean keepsExternalDisks(
+            Handover handover, @Nullable ServerSpec previous, @Nullable ServerSpec server) {
+        return handover.guard() != null
+                && previous != null
+                && server != null
+                && server.driver() == null
+                && server.listDiskNames().containsAll(previous.listDiskNames());
     }
 
     /** A new epoch fences every connection and instance. */
@@ -182,8 +199,9 @@ public final class Handovers {
         handovers.put(handover.serverName(), handover.endWithPhase(Phase.COMPLETED, ""));
     }
 
+    /** Also fences the target of a handover that has expired without doing so. */
     private void cancelIfPending(long index, @Nullable Handover handover, String reason, DiskOwners owners) {
-        if (handover != null && handover.hasPhase(Phase.PENDING)) {
+        if (handover != null && (handover.hasPhase(Phase.PENDING) || handover.guard() != null)) {
             Long targetNumber =
                     handover.guard() == null ? null : handover.guard().instanceNumber();
             if (targetNumber != null) {
