@@ -305,6 +305,24 @@ final class StaleClientsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "an active region ignores the clients that its peer reports",
+            withExceptions = AssertionError.class)
+    void clientOfTheSideThatStoodDownCannotWriteInTheSurvivor() {
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        north.forceTakeover(GROUP_NAME);
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        completeJob(south, JobAction.RESYNC, JobTarget.NONE);
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNotNull();
+    }
+
+    @Test
     void managedServersAndNewEpochsNeedNoCommandAfterATakeover() {
         SimulatedHost.installHosts(south, GROUP_NAME);
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
