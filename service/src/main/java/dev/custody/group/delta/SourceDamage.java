@@ -15,6 +15,7 @@ import dev.custody.storage.Layers.Query;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,17 +67,26 @@ final class SourceDamage {
         // The read may have outlasted its transfer, and the target's layer with it.
         return context.getLog().isLostOnAllReplicas(block)
                 && context.getCommitted().listRetainedLayerIds().contains(block.layerId())
-                && context.getCommitted().listBackups().stream()
-                        .filter(backup -> isReplacedSince(base, backup.label()))
-                        .map(StoredBackup::forkLayerId)
+                && streamRestorableLayerIds(base)
                         .anyMatch(layerId -> layerId != Layers.EMPTY
                                 && isKnownUnchanged(layerId, block.layerId(), block.startAddress()));
     }
 
-    /** A restore's backup is compared with the restored content, and has the last epoch before it. A reseed has the initial base. */
-    private static boolean isReplacedSince(Snapshot base, Backup label) {
-        return label.replacedBy() != null
-                && (base.isInitial() ? label.forkSnapshot().equals(base.id()) : base.epoch() <= label.epoch());
+    /**
+     * A restore's backup has the last epoch before that restore. Later content shares a block with a backup of such an epoch
+     * only through the restore. The layer that the restore's backup is compared with outlasts the restored backup.
+     */
+    private Stream<Long> streamRestorableLayerIds(Snapshot base) {
+        var backups = context.getCommitted().listBackups();
+        long replacedEpoch = backups.stream()
+                .map(StoredBackup::label)
+                .filter(label -> label.cause() == Backup.Cause.RESTORE_IN_PLACE && label.epoch() >= base.epoch())
+                .mapToLong(Backup::epoch)
+                .max()
+                .orElse(-1);
+        return backups.stream()
+                .filter(backup -> backup.label().epoch() <= replacedEpoch)
+                .flatMap(backup -> Stream.of(backup.layerId(), backup.forkLayerId()));
     }
 
     /** After a cache miss it returns false, until a lookup in the background has the answer. The transfer repeats its read. */
