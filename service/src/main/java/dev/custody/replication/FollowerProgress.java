@@ -269,7 +269,7 @@ final class FollowerProgress {
             return;
         }
         nextDiscardTick = NOT_WAITING;
-        if (isNearlyCaughtUp()) {
+        if (isNearlyCaughtUp() || (copySender != null && copySender.hasFailed())) {
             hasOutlastedLog = false;
             copyPacer = null;
             releaseFinishedCopy();
@@ -357,7 +357,8 @@ final class FollowerProgress {
                 rejection.diverged() || (isReplicaUnusable && (copySender == null || !copySender.hasSentLastChunk()));
         beyondLogRepair = rejection.diverged() || previousIndex < log.getFirstIndex() - 1;
         if (beyondLogRepair) {
-            hasOutlastedLog |= finishedCopy != null || (copySender != null && copySender.hasSentLastChunk());
+            CopySender lastCopy = copySender == null ? finishedCopy : copySender;
+            hasOutlastedLog |= lastCopy != null && lastCopy.hasSentLastChunk();
             close();
         } else {
             startLogSession(previousIndex);

@@ -101,6 +101,36 @@ final class RetainedLogSpaceTest {
         disk.checkAll();
     }
 
+    @Test
+    void failingCopyDoesNotHoldWrites() {
+        var pair = new PairFixture(1, 2 * MIB);
+        SimulatedNode target = pair.listFollowers(pair.north).getLast();
+        target.crash();
+        var disk = new ModelDisk(pair.north, GROUP_NAME, null, new byte[2 * MIB]);
+        for (int round = 0; round < 6; round++) {
+            disk.writeDenseRange(0, MIB);
+        }
+        pair.awaitMirrored();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        for (SimulatedNode node : pair.north.region().listNodes()) {
+            if (!node.equals(target)) {
+                List<String> fileNames = List.copyOf(node.getVolume().listFiles());
+                node.getVolume().setReadErrors(name -> fileNames.contains(name) && !name.endsWith(".log"));
+            }
+        }
+        target.start();
+
+        for (int writeIndex = 0; writeIndex < 100; writeIndex++) {
+            long startMillis = pair.scheduler.getTimeMillis();
+            disk.writeDenseRange(MIB, 4096);
+            assertThat(pair.scheduler.getTimeMillis() - startMillis)
+                    .as("simulated milliseconds of write %d", writeIndex)
+                    .isLessThan(2000);
+            pair.scheduler.runFor(Duration.ofMillis(300));
+        }
+        assertThat(pair.north.region().isFullyReplicated()).isFalse();
+    }
+
     private static void limitFreeSpace(Site site, long freeBytes) {
         site.region()
                 .listNodes()
