@@ -32,7 +32,10 @@ class SupportBundleIT {
                                     .toString())
                     .assertSuccess();
         }
-        assertThat(cluster.runCustodyJson("audit", "list").toString()).contains("secret-1");
+        assertThat(cluster.runCustodyJson("audit", "list").toString())
+                .contains("parameters.password")
+                .doesNotContain("secret-");
+        assertThat(cluster.runCustodyJson("group", "show", "orders").toString()).contains("secret-2");
         cluster.getLocalCluster().killNodes(List.of("south-3"));
         Path file = cluster.getWorkingDirectory().resolve("bundle.zip");
 

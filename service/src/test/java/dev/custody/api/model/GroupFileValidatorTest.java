@@ -43,7 +43,7 @@ class GroupFileValidatorTest {
 
         assertThat(validateGroups("""
                 {name: orders, active_region: north, priority: 1, rpo: 2m, rpo_policy: report, labels: {tier: gold},
-                 servers: [{name: db, boot_order: 2, driver: process, parameters: {port: 80}, hosts: {south: south-2},
+                 servers: [{name: db, boot_order: 2, driver: process, parameters: {port: "80"}, hosts: {south: south-2},
                             disks: [{name: data, size: 256TiB, from: "fork:base.e1-0000000a/system"}]}]}"""))
                 .containsExactly(new GroupFileValidator.ValidGroup(
                         new GroupSpec(
@@ -67,13 +67,13 @@ class GroupFileValidatorTest {
             {name: a, active_region: west, SERVERS}          | group "a": active_region: region "west" is unknown
             {name: a, priority: 0, SERVERS}                  | group "a": priority: 0 is outside
             {name: a, limits: {iops: 0}, SERVERS}            | group "a": limits.iops: 0 must be at least 1
-            {name: a, limits: {bandwidth: 200}, SERVERS}     | group "a": limits.bandwidth: 200 must be at least 1MB
+            {name: a, limits: {bandwidth: "200"}, SERVERS}   | group "a": limits.bandwidth: 200 must be at least 1MB
             {name: a, recovery_points: [null], SERVERS}                    | recovery_points: each entry needs every and keep
             {name: a, recovery_points: [{every: 1m}], SERVERS}             | recovery_points: each entry needs every and keep
             {name: a, recovery_points: [{every: 4s, keep: 1m}], SERVERS}   | every: "4s" must be at least 5s
             {name: a, recovery_points: [{every: 1h, keep: 59m}], SERVERS}  | keep: "59m" is outside
             {name: a, recovery_points: [{every: 1m, keep: 1d}], SERVERS}   | retain 1440 points, and the limit is 1000
-            {name: a, rpo: 60, SERVERS}                      | group "a": rpo: "60" is not a duration
+            {name: a, rpo: "60", SERVERS}                    | group "a": rpo: "60" is not a duration
             {name: a, rpo: 999ms, SERVERS}                   | group "a": rpo: "999ms" is outside
             {name: a, labels: {tier: null}, SERVERS}         | group "a": labels: key "tier" needs a value
             {name: a, labels: {a=b: c}, SERVERS}             | group "a": labels: key name "a=b" is invalid
@@ -94,7 +94,7 @@ class GroupFileValidatorTest {
             {name: s, hosts: {west: west-1}}                 | server "s": hosts: region "west" is unknown
             {name: s, disks: [{name: data, size: 1GiB}]}     | disk "data" is defined twice
             {name: s, disks: [{name: d}]}                    | server "s": disk "d": size: missing
-            {name: s, disks: [{name: d, size: 0}]}           | server "s": disk "d": size: "0" (0 bytes) is not a positive
+            {name: s, disks: [{name: d, size: "0"}]}         | server "s": disk "d": size: "0" (0 bytes) is not a positive
             {name: s, disks: [{name: d, size: 1MB}]}         | server "s": disk "d": size: "1MB" (1000000 bytes) is not
             {name: s, disks: [{name: d, size: 257TiB}]}      | server "s": disk "d": size: "257TiB" exceeds
             """)
