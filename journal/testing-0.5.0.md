@@ -1,0 +1,69 @@
+# Testing the fixes of 0.5.0
+
+All testers were models, and ran the product as users, on 3 + 3 or 5 + 5 nodes over loopback. Each load ran once unless a count is given.
+
+## New tests of 0.4.0
+
+Three testers found 18 bugs. Only `forgotten_copy_joins_new_history` lost data. At least nine were already leads from reading, so the leads are worth running.
+
+| Load | Size | Result |
+|---|---|---|
+| A checked history with large groups, disk removals, wipes, rebuilds and old disks | 35,604 writes, 43 resyncs | No violation. One point was gone at 39.9 s of a `keep` of 40 s, not investigated |
+| The same with `EIO`, `ENOSPC`, `EDQUOT` and `EROFS` injected into one node of each region | 20,568 writes, 34 injections that hit | No violation. One failed `ftruncate` or `pwritev` halts a node at once |
+| Repairs with removals, `from:` disks and large deltas | 3,613 comparisons | No difference |
+| A witness with `strict` and `hold`, one-way drops and pauses | 13,246 writes, 6 automatic takeovers | No second writer. The checker had no planted violation, and does not check that a due takeover happens |
+| Data of 0.2.0, upgraded and exported, also under faults (3 seeds) | 1,622 disks, 16,554 writes | No difference |
+| Exports and imports under kills and pauses | 12 and 4 | All exact |
+| Drains with kills on volumes up to 80% full | 7,721 writes | No error. The balancer once moved replicas off the emptiest node, probably because `UnaccountedBytesMeter` counted deleted copies |
+| Six QEMU guests under random operations and faults (2 seeds) | 208 migrations, 107 takeovers | One bug. It compares no disk content |
+| `virsh migrate --live`, and a cluster on IPv6 | Once each | Held, without TLS |
+
+## Attacks on the fixes
+
+The usual cause of a regression was a new fence, claim or pacer that had been tested only against the fault
+that it was made for. Plain use broke it: a migration's source that reconnects, a verification from a timer, a copy that fails. `journal/bugs/` has each one.
+
+Three attackers found 13 bugs, of which 7 were regressions. These held: one rolling upgrade from 0.4.0, with 10,097 checked writes and rebuilds on both releases, and a byte-checked fuzz
+of restores, disk changes and failovers without node faults. Not attacked: the fixes of access control, of recovery, of thin disks, small reads and log gaps, the later fixes of managed servers, and the fixes of the attackers' finds.
+
+A second model reviewed the changed tests of five areas. It found three weaker than before among the writers' tests, and two that are still to be tightened:
+
+- `PointReader.awaitExpiry` excuses any point with an expiry over 3 hours, so a leaked claim passes. It should excuse only a point whose connection failed.
+- `DiskLifecycleSimulation` excuses the removal of any unwritten `from:` disk without a backup. It should use the layout's list of incomplete disks.
+
+The adapted `region_recover_skips_added_node` proves less than the original, because its operator names the missing node. The changes to `StateLimitsTest`, `CredentialDirectoryTest`, `NodeTlsTest`,
+`SupportBundleIT` and `GroupFileValidatorTest` have had no second review. `SupportBundleIT` had asserted that the audit trail shows a password.
+
+Running only the tests near a change let eight cases break unseen until the first full run. Three of them were a real regression.
+
+## The cost of the fixes
+
+`custody bench write --repeat 1 --runtime 5s --warm-up 10s`, on an otherwise idle machine with 32 cores, alternating ce79656e and f6c7bc0c. The figures are requests per second.
+
+| Row | 0.4.0 | With the fixes |
+|---|---|---|
+| `depth1_write` | 838, 712, 1,045 | 430, 959, 897 |
+| `random_write` | 21,010, 35,348, 12,717 | 17,941, 35,224, 32,177 |
+| `random_read` | 304,431, 315,872, 324,397 | 276,004, 322,674, 310,951 |
+| `forwarded_random_read` | 147,094, 146,405, 168,894 | 114,862, 148,774, 135,203 |
+
+All ranges overlap, and the runs are too short to show a cost below about 10% for reads, or a factor of two for writes. Forwarded reads may be 8% slower. A resync was not measured.
+
+## Leads that nobody has run
+
+- `SlowNodeResyncTest.completesEveryStandDownBesideBulkTraffic` depends on the schedule. With one more log entry, a primary changed twice and one of 24 stand-downs was interrupted (2631aa04). The cause is unknown.
+- A transient read error at a start may discard ZooKeeper's database (`MemberDirectory.loadHistory`). A failed `DurableSnapLog.append` does not reach the fatal handler.
+- An unreadable record stops the witness from starting, and a full disk halts it when it stores a revocation.
+- A standby that cannot place a new group is silent, so the group logs `cut` and passes its RPO. A `report` group hides its `cut` when it changes to `enforce`.
+- A stand-down under `on_isolation: hold` holds a guest's flush until the guest is killed.
+- `--remove-disks` just after a migration's declaration may leave it pending. While the host's node restarts, it fences the server without waiting.
+- A failover that fails omits the killed servers from its message.
+- A `--purge` that a stand-down abandons, and one blocked copy of a point that blocks the others.
+- A group whose every log record is unreadable at a start is absent on that node, and no later start looks for it.
+- `group recover --lost A,B --accept-data-loss` can leave A's kept copy.
+- The renewal of NBD keys, priority 1 for any team, a restore in place without the check of dependencies, and rereading `ca_file`.
+- Retained log in bulk files may still refuse a resync. A cancelled incremental copy paces the next rebuild on ample volumes, and a paced 32 MiB write delays later commands.
+- `CreditPool.grantWaiters` is quadratic in waiting small reads. `LogReplay` may end a gap that hid a replica's state record.
+- A resync's estimate of freed space ignores readers' claims. A takeover's result does not name an incomplete disk that it removed.
+- A restore in place to a point whose `hosts` name a retired node is refused with advice that cannot help.
+- Not tried at all: IPv6 with TLS, the libvirt driver under faults, racks, drains onto full volumes, and steps of the wall clock under the history checker.
