@@ -97,7 +97,9 @@ class CrashRecoveryIT {
         long rangeOffset = (long) DISK_NAMES.indexOf(diskName) * RANGE_BYTES;
         List<LocalNode> nodes = cluster.getLocalCluster().listNodes(region);
         LocalNode gateway = nodes.get(GROUP_NAMES.indexOf(groupName) % nodes.size());
-        NbdClient disk = NbdClient.connect(gateway.nbdUrl(), groupName + "/" + diskName);
+        // After the takeover, south cannot tell a client without an epoch from one of north's.
+        String epochSuffix = region.equals(SOUTH) ? "@2" : "";
+        NbdClient disk = NbdClient.connect(gateway.nbdUrl(), groupName + "/" + diskName + epochSuffix);
         var writer = new RecordingWriter(rangeOffset, disk.read(rangeOffset, RANGE_BYTES), nextSeed++);
         var end = CompletableFuture.supplyAsync(() -> writer.writeUntilFailure(disk), Thread::startVirtualThread);
         return new Client(region, groupName, diskName, writer, end);
