@@ -26,15 +26,15 @@ that it was made for. Plain use broke it: a migration's source that reconnects, 
 Three attackers found 13 bugs, of which 7 were regressions. These held: one rolling upgrade from 0.4.0, with 10,097 checked writes and rebuilds on both releases, and a byte-checked fuzz
 of restores, disk changes and failovers without node faults. Not attacked: the fixes of access control, of recovery, of thin disks, small reads and log gaps, the later fixes of managed servers, and the fixes of the attackers' finds.
 
-A second model reviewed the changed tests of five areas. It found three weaker than before among the writers' tests, and two that are still to be tightened:
+A second model reviewed the changed tests of five areas. Three of the writers' tests were weaker than before, and were tightened again; `Operator` still trusts a refusal's message. Two are still to be tightened:
 
 - `PointReader.awaitExpiry` excuses any point with an expiry over 3 hours, so a leaked claim passes. It should excuse only a point whose connection failed.
 - `DiskLifecycleSimulation` excuses the removal of any unwritten `from:` disk without a backup. It should use the layout's list of incomplete disks.
 
 The adapted `region_recover_skips_added_node` proves less than the original, because its operator names the missing node. The changes to `StateLimitsTest`, `CredentialDirectoryTest`, `NodeTlsTest`,
-`SupportBundleIT` and `GroupFileValidatorTest` have had no second review. `SupportBundleIT` had asserted that the audit trail shows a password.
+`HandoverTargetsTest`, `CrashRecoveryIT`, `SupportBundleIT` and `GroupFileValidatorTest` have had no second review. `SupportBundleIT` had asserted that the audit trail shows a password.
 
-Running only the tests near a change let eight cases break unseen until the first full run. Three of them were a real regression.
+Running only the tests near a change let nine cases break unseen until the first full run. Three of them were a real regression.
 
 ## The cost of the fixes
 
