@@ -4,8 +4,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
-/** An apply that replaces a group's recovery point schedule. Only a lower {@code keep} affects the existing points. */
-public record ScheduleChange(List<PointSchedule> before, List<PointSchedule> after) {
+/**
+ * A replacement of a group's recovery point schedule. Only a lower {@code keep} affects the existing points.
+ *
+ * @param isSingleApply false if one apply may have removed an entry, and another added an unrelated one
+ */
+public record ScheduleChange(List<PointSchedule> before, List<PointSchedule> after, boolean isSingleApply) {
     /** Returns what remains of a retention of {@code keepMillis}. A removed entry, and another period or {@code quiesce}, change none. */
     public long reduceKeepMillis(long keepMillis) {
         if (after.isEmpty()
@@ -14,9 +18,11 @@ public record ScheduleChange(List<PointSchedule> before, List<PointSchedule> aft
             return keepMillis;
         }
         PointSchedule longest = Collections.max(after, Comparator.comparingLong(PointSchedule::keepMillis));
-        boolean isLongestReduced = before.stream()
-                .noneMatch(entry -> entry.keepMillis() == longest.keepMillis()
-                        || (entry.everyMillis() == longest.everyMillis() && entry.keepMillis() < longest.keepMillis()));
+        boolean isLongestReduced = isSingleApply
+                && before.stream()
+                        .noneMatch(entry -> entry.keepMillis() == longest.keepMillis()
+                                || (entry.everyMillis() == longest.everyMillis()
+                                        && entry.keepMillis() < longest.keepMillis()));
         long reducedMillis = after.stream()
                 .filter(changed -> before.stream()
                         .anyMatch(entry -> entry.keepMillis() == keepMillis

@@ -57,6 +57,24 @@ class PointRetentionTest {
     }
 
     @Test
+    void keepsADailyPointOnAStandbyThatSkipsTheRemovalOfItsEntry() {
+        fixture.applySchedules(SHORT, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));
+        Point daily = fixture.writePoint();
+        fixture.skipTime(Duration.ofDays(1));
+        fixture.writePoint();
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+
+        pair.cutLink();
+        BackupFixture.applySpec(north, spec.withRecoveryPoints(List.of(SHORT)));
+        BackupFixture.applySpec(
+                north, spec.withRecoveryPoints(List.of(SHORT, new PointSchedule(3_600_000, 7_200_000))));
+        pair.link.healPartitions();
+        pair.awaitMirrored();
+
+        checkRemainingDays(daily, 30);
+    }
+
+    @Test
     void announcesAShorterKeepAndLeavesTheOtherEntriesAlone() {
         var hourly = new PointSchedule(3_600_000, 7 * DAY_MILLIS);
         fixture.applySchedules(SHORT, hourly, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));

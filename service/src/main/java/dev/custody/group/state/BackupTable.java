@@ -212,20 +212,23 @@ public final class BackupTable {
         }
     }
 
-    /** {@code isApplied} is false if the layout has changed in another way than by applies, as by a stand-down. */
-    void recordLayoutChange(@Nullable Layout before, Layout after, boolean isApplied) {
+    /** Only an apply, or a delta with any number of applies, can shorten a retention. A stand-down, for example, cannot. */
+    void recordLayoutChange(@Nullable Layout before, Layout after, GroupCommand command) {
         List<PointSchedule> schedules = after.listLatestSchedules();
         if (!clock.hasSecondLevel()
                 || (before != null && before.listLatestSchedules().equals(schedules))) {
             return;
         }
-        var change = new ScheduleChange(before == null ? List.of() : before.listLatestSchedules(), schedules);
+        boolean isSingleApply = command instanceof GroupCommand.ChangeSpec;
+        boolean isApplied = isSingleApply || command instanceof GroupCommand.StageChunk;
+        var change =
+                new ScheduleChange(before == null ? List.of() : before.listLatestSchedules(), schedules, isSingleApply);
         boolean mayReduce = isApplied && before != null && before.getDeletionEpoch() == after.getDeletionEpoch();
         changeRetentions((point, retention) -> retention.applyChange(
                 point.label(),
                 mayReduce && point.layout().getDeletionEpoch() == after.getDeletionEpoch()
                         ? change
-                        : new ScheduleChange(List.of(), schedules)));
+                        : new ScheduleChange(List.of(), schedules, false)));
     }
 
     private void changeRetentions(BiFunction<StoredBackup, PointRetention, PointRetention> change) {

@@ -597,10 +597,7 @@ public final class GroupState {
             recordGroupDeletion();
         }
         if (chain.getLayout() != null) {
-            backups.recordLayoutChange(
-                    previousLayout,
-                    chain.getLayout(),
-                    command instanceof GroupCommand.ChangeSpec || command instanceof GroupCommand.StageChunk);
+            backups.recordLayoutChange(previousLayout, chain.getLayout(), command);
         }
         // Before 0.4.0, which confirms the suspension, a new group inherited the pause of a deleted one.
         if (suspension.isConfirmed()
