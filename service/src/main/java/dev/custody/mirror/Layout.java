@@ -82,6 +82,14 @@ public record Layout(
         return incompleteDisks == null ? List.of() : incompleteDisks.numbers();
     }
 
+    /** Returns the disks that a backup with this layout can serve. They keep their numbers. */
+    public Layout withoutIncompleteDisks() {
+        return incompleteDisks == null
+                ? this
+                : withSpec(spec.withoutDisks(
+                        incompleteDisks.numbers().stream().map(diskNames::get).toList()));
+    }
+
     /** Returns this layout's policy with the servers and the disks of {@code restored}. */
     public Layout withServersOf(Layout restored) {
         return new Layout(

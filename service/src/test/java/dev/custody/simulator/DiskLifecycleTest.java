@@ -179,6 +179,32 @@ final class DiskLifecycleTest {
     }
 
     @Test
+    void keptBranchLacksADiskThatWasBeingCopied() {
+        startBlockedCopy();
+        ModelDisk kept = openKeptDisk(north, new byte[DISK_BYTES]);
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        kept.writeRandomRanges(5);
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        north.region().listNodes().forEach(SimulatedNode::crash);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+
+        String backupId = BackupFixture.completeJob(south, JobAction.KEEP_BRANCH, JobTarget.NONE)
+                .backupId();
+
+        assertThat(BackupFixture.findLabel(south, backupId).spec()).isEqualTo(createSpec(GROUP_NAME, KEPT_NAME));
+        assertThat(south.awaitReply(GROUP_NAME, new GroupRequest.Attach("x", null, backupId))
+                        .error())
+                .isEqualTo(DiskError.UNKNOWN_DISK);
+        assertThat(applySpec(south, createSpec(GROUP_NAME, KEPT_NAME, "y"), Map.of("y", new DiskSource(backupId, "x")))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.REFUSED);
+        new ModelDisk(south, new ExportName(GROUP_NAME, KEPT_NAME, null, backupId), kept.copyContent()).checkAll();
+    }
+
+    @Test
     void drillLacksADiskThatIsBeingCopied() {
         startBlockedCopy();
 

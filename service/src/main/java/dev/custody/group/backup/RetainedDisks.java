@@ -103,6 +103,7 @@ public final class RetainedDisks {
         }
         return requireNonNull(context.getProposed().findBackupOrFork(source.backupId()))
                                 .layout()
+                                .withoutIncompleteDisks()
                                 .findDisk(source.diskName())
                         == null
                 ? new Refusal(

@@ -71,7 +71,7 @@ public final class DiskReader {
                                 : "region %s holds no backup %s".formatted(region, request.backupId()));
             }
             context.getBackupReaders().renewLease(request.backupId());
-            layout = backup.layout();
+            layout = backup.layout().withoutIncompleteDisks();
         } else if (!custody.current().isActive()) {
             return refuseAttach(
                     DiskError.NOT_ACTIVE,
@@ -252,7 +252,7 @@ public final class DiskReader {
             return null;
         }
         String diskName = later.layout().diskNames().get(attachment.diskNumber());
-        boolean hasDisk = earlier.layout().findDisk(diskName) != null
+        boolean hasDisk = earlier.layout().withoutIncompleteDisks().findDisk(diskName) != null
                 && earlier.layout().diskNames().indexOf(diskName) == attachment.diskNumber();
         return hasDisk ? earlier.layerId() : Layers.EMPTY;
     }

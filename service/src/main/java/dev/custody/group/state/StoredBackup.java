@@ -290,9 +290,16 @@ public record StoredBackup(
         return fork == null ? this : withLabel(label.withFork(fork).withChangeList(Backup.ChangeList.EXACT));
     }
 
+    /** The label omits an incomplete disk. The layout keeps it, so that a restore erases its blocks. */
     StoredBackup withLayout(Layout newLayout) {
         return new StoredBackup(
-                label.withSpec(newLayout.spec()), newLayout, layerId, forkLayerId, forkDiskNames, timers, awaitsCopy);
+                label.withSpec(newLayout.withoutIncompleteDisks().spec()),
+                newLayout,
+                layerId,
+                forkLayerId,
+                forkDiskNames,
+                timers,
+                awaitsCopy);
     }
 
     StoredBackup withForkLayer(long newForkLayerId) {
