@@ -17,8 +17,11 @@ import dev.custody.model.Names;
 import dev.custody.security.Role;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Listing, showing and downloading divergence backups. */
@@ -138,8 +141,8 @@ final class BackupRoutes {
         long offset = call.getInteger("offset", 0, attachment.sizeBytes());
         String sinceBackupId = findEarlierBackupId(call, backup);
         boolean skipsLostBlocks = call.getFlag("skip_lost");
-        // No download ends this claim, because its command may resume it or continue with the next disk.
-        var claim = new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId);
+        long readerId = deriveReaderId(context);
+        var claim = new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId, readerId, false, false);
         if (calls.callGroup(backup.group(), claim, GroupCalls.COMMAND_TIMEOUT).error() != null) {
             throw createUnknownBackupError(
                     sinceBackupId == null ? backup.id() : backup.id() + "\" or \"" + sinceBackupId);
@@ -147,8 +150,22 @@ final class BackupRoutes {
         context.contentType(SparseStreamWriter.CONTENT_TYPE);
         // This avoids chunked encoding, which slows the JDK's client by a quarter. The stream has its own end marker.
         context.header("Connection", "close");
-        new DiskStreamer(calls, backup.group(), attachment, sinceBackupId, skipsLostBlocks)
-                .writeContent(offset, context.res().getOutputStream());
+        boolean isComplete = new DiskStreamer(calls, backup.group(), attachment, sinceBackupId, skipsLostBlocks)
+                .writeContent(offset, context.res().getOutputStream(), claim);
+        // Any other download leaves the claim, because its reader may resume it or continue with the next disk.
+        if (isComplete && backup.spec().listDisks().getLast().name().equals(call.getPathParameter("disk"))) {
+            var claimEnd = new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId, readerId, true, true);
+            // A claim whose end is lost expires by itself.
+            var _ = calls.startCall(backup.group(), claimEnd, GroupCalls.COMMAND_TIMEOUT);
+        }
+    }
+
+    /** Returns the same ID on every node. It is odd, so it differs from the shared claim's. */
+    private static long deriveReaderId(Context context) {
+        String readerName = Objects.requireNonNullElse(context.header(SparseStreamWriter.READER_HEADER), context.ip());
+        return UUID.nameUUIDFromBytes(readerName.getBytes(StandardCharsets.UTF_8))
+                        .getLeastSignificantBits()
+                | 1;
     }
 
     private @Nullable String findEarlierBackupId(ApiCall call, BackupView backup) {

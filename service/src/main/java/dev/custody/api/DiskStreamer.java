@@ -53,12 +53,10 @@ final class DiskStreamer {
         this.skipsLostBlocks = skipsLostBlocks;
     }
 
-    void writeContent(long startOffset, OutputStream output) throws IOException {
+    /** Repeats {@code claim} while it runs. Returns false if the stream has ended with an error frame. */
+    boolean writeContent(long startOffset, OutputStream output, GroupRequest.ListAllocation claim) throws IOException {
         SparseStreamWriter writer = new SparseStreamWriter(output, attachment.sizeBytes());
-        Runnable endRetention = calls.repeatCall(
-                groupName,
-                new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId),
-                Attachment.BACKUP_RENEWAL_INTERVAL);
+        Runnable endRetention = calls.repeatCall(groupName, claim, Attachment.BACKUP_RENEWAL_INTERVAL);
         try {
             long offset = startOffset == attachment.sizeBytes()
                     ? startOffset
@@ -72,9 +70,11 @@ final class DiskStreamer {
                 offset = batch.endOffset();
             }
             writer.writeEnd();
+            return true;
         } catch (ApiException exception) {
             // The HTTP status has already been sent.
             writer.writeError(String.valueOf(exception.getMessage()));
+            return false;
         } finally {
             endRetention.run();
         }

@@ -108,8 +108,8 @@ public final class DiskHandle {
             return;
         }
         long readerId = group.loop().getRandom().nextLong();
-        claimEnd = new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId, readerId, true);
-        renewClaim(new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId, readerId, false), callback);
+        claimEnd = new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId, readerId, true, false);
+        renewClaim(new GroupRequest.ListAllocation(attachment, 0, 0, sinceBackupId, readerId, false, false), callback);
     }
 
     private void renewClaim(GroupRequest.ListAllocation claim, Consumer<Boolean> callback) {

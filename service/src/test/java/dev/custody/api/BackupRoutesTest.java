@@ -11,12 +11,15 @@ import dev.custody.api.model.BackupView;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.SparseStreamTest;
 import dev.custody.group.rpc.GroupReply;
+import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.Blocks;
+import dev.custody.model.DiskSpec;
 import dev.custody.model.Extent;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
+import dev.custody.model.ServerSpec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -124,6 +127,25 @@ class BackupRoutesTest {
         assertThat(api.get(CONTENT_PATH.replace("content", "changes"), BackupChanges.class)
                         .ranges())
                 .containsExactly(new BackupChanges.Range(0, SIZE_BYTES));
+    }
+
+    @Test
+    void endsTheReadersClaimOnlyAfterTheLastDisk() throws IOException {
+        Backup backup = group.backups.getFirst();
+        List<DiskSpec> disks = List.of(new DiskSpec("data", SIZE_BYTES), new DiskSpec("log", SIZE_BYTES));
+        group.backups = List.of(backup.withSpec(
+                group.spec.withRestoredServers(List.of(new ServerSpec("db", 1, null, Map.of(), Map.of(), disks)))));
+        downloadDisk(0);
+        assertThat(group.claims).isNotEmpty().noneMatch(GroupRequest.ListAllocation::endsClaim);
+
+        api.sendRequest("GET", CONTENT_PATH.replace("data", "log"), "");
+
+        assertThat(group.claims).anyMatch(claim -> claim.endsClaim() && claim.delaysClaimEnd());
+        assertThat(group.claims.stream()
+                        .map(GroupRequest.ListAllocation::readerId)
+                        .distinct())
+                .hasSize(1)
+                .doesNotContain(0L);
     }
 
     @Test

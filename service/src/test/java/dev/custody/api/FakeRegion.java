@@ -59,6 +59,7 @@ final class FakeRegion implements Region, GroupClient {
     /** A group without a {@code spec} has only been placed. */
     static final class Group {
         final String name;
+        final List<GroupRequest.ListAllocation> claims = new CopyOnWriteArrayList<>();
         volatile GroupSpec spec;
         volatile CustodyState state = CustodyState.STANDBY;
         volatile boolean split;
@@ -210,7 +211,11 @@ final class FakeRegion implements Region, GroupClient {
                         "",
                         new Attachment(2, group.spec.listDisks().getFirst().sizeBytes(), 0, attach.backupId()),
                         0);
-            case GroupRequest.ListAllocation list when list.isClaim() -> new GroupReply.Allocation(null, List.of(), 0);
+            case GroupRequest.ListAllocation list
+            when list.isClaim() -> {
+                group.claims.add(list);
+                yield new GroupReply.Allocation(null, List.of(), 0);
+            }
             case GroupRequest.ReadAllocated read -> group.readAllocated.apply(read.offset());
             default -> throw new AssertionError("unexpected " + request);
         };

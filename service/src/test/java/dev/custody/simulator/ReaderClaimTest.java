@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -53,6 +54,24 @@ class ReaderClaimTest {
         fixture.checkContent(north, earlier);
         readers.getLast().close();
         pair.scheduler.runFor(Duration.ofSeconds(20));
+        assertThat(fixture.listIds(north)).containsExactly(later.id());
+    }
+
+    @Test
+    void expiresAPointSoonAfterItsLastDownloadHasFinished() {
+        Attachment attachment = BackupFixture.attachDisk(north, GROUP_NAME, earlier.id());
+        for (long readerId : List.of(1L, 3L)) {
+            north.awaitReply(
+                    GROUP_NAME, new GroupRequest.ListAllocation(attachment, 0, 0, null, readerId, false, false));
+        }
+        north.awaitReply(GROUP_NAME, new GroupRequest.ListAllocation(attachment, 0, 0, null, 1, true, true));
+        fixture.skipTime(Duration.ofHours(2));
+
+        north.awaitReply(GROUP_NAME, new GroupRequest.ListAllocation(attachment, 0, 0, null, 3, true, true));
+
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.listIds(north)).contains(earlier.id());
+        pair.scheduler.runFor(Duration.ofMinutes(2));
         assertThat(fixture.listIds(north)).containsExactly(later.id());
     }
 

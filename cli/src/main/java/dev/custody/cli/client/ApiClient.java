@@ -340,7 +340,7 @@ public final class ApiClient {
     /** Opens the sparse stream of a backup's disk, from {@code offset} on. With {@code sinceId}, it is an increment. */
     InputStream openBackupDisk(String backupId, @Nullable String sinceId, String diskName, long offset) {
         String path = formatDiskPath(backupId, sinceId, diskName, "content", offset) + "&skip_lost=true";
-        return endpoints.runOnAnyNode(node -> node.openResponse(path, null, STREAM_READ_TIMEOUT));
+        return endpoints.runOnAnyNode(node -> node.openDownload(path, STREAM_READ_TIMEOUT));
     }
 
     boolean hasLiveNode() {

@@ -8,6 +8,7 @@ import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.RegionView;
+import dev.custody.api.model.SparseStreamWriter;
 import dev.custody.model.Units;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,7 @@ import java.net.URI;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import javax.net.ssl.HttpsURLConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,7 @@ final class NodeEndpoint {
         DOWN
     }
 
+    private static final String READER_ID = UUID.randomUUID().toString();
     private static final String READY_PATH = "/v1/ready";
     private static final String LOGIN_PATH = "/v1/login";
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
@@ -106,6 +109,10 @@ final class NodeEndpoint {
 
     InputStream openResponse(String path, @Nullable Object body, Duration readTimeout) throws IOException {
         return openResponse(path, body, readTimeout, Map.of());
+    }
+
+    InputStream openDownload(String path, Duration readTimeout) throws IOException {
+        return openResponse(path, null, readTimeout, Map.of(SparseStreamWriter.READER_HEADER, READER_ID));
     }
 
     private InputStream openResponse(

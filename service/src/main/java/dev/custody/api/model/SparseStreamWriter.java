@@ -16,6 +16,9 @@ import java.util.zip.CRC32C;
  * {@code END} or {@code ERROR}, so a truncated stream is never taken for a hole.
  */
 public final class SparseStreamWriter {
+    /** The request header that identifies the downloads of one reader. */
+    public static final String READER_HEADER = "X-Reader-Id";
+
     public static final String CONTENT_TYPE = "application/vnd.custody.sparse";
 
     /** "CSPARSE1", whose last byte is the format version. */

@@ -20,6 +20,9 @@ record BackupClaims(PrimaryContext context, BackupExpiry expiry) {
     /** A renewal is logged once half of this has passed, so a claim outlasts its reader's silence by 3 to 6 hours. */
     private static final long CLAIM_MILLIS = Duration.ofHours(6).toMillis();
 
+    /** Lets a client resume the buffered end of a finished download, or use the backup as the base of its next increment. */
+    private static final long END_DELAY_MILLIS = Duration.ofMinutes(2).toMillis();
+
     /** Further readers of a backup use the shared claim. */
     private static final int MAX_READER_COUNT = 16;
 
@@ -34,7 +37,7 @@ record BackupClaims(PrimaryContext context, BackupExpiry expiry) {
         for (String backupId : storedIds) {
             context.getBackupReaders().renewLease(backupId);
             if (request.endsClaim()) {
-                endClaim(Names.removeForkSuffix(backupId), request.readerId());
+                endClaim(Names.removeForkSuffix(backupId), request.readerId(), request.delaysClaimEnd());
             } else if (context.getRegions().featureLevel() >= FeatureLevels.SECOND) {
                 renewClaim(Names.removeForkSuffix(backupId), request.readerId());
             }
@@ -54,9 +57,10 @@ record BackupClaims(PrimaryContext context, BackupExpiry expiry) {
         }
     }
 
-    private void endClaim(String backupId, long readerId) {
+    private void endClaim(String backupId, long readerId, boolean isDelayed) {
         if (readerId != ReaderClaims.SHARED_READER_ID && getClaims(backupId).containsKey(readerId)) {
-            context.propose(new GroupCommand.SetReaderClaim(backupId, readerId, null));
+            Long endMillis = isDelayed ? expiry.readClockMillis() + END_DELAY_MILLIS : null;
+            context.propose(new GroupCommand.SetReaderClaim(backupId, readerId, endMillis));
         }
     }
 

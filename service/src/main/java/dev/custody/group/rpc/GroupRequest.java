@@ -512,10 +512,11 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(3) long length,
             @Wire(4) @Nullable String sinceBackupId,
             @Wire(5) long readerId,
-            @Wire(6) boolean endsClaim)
+            @Wire(6) boolean endsClaim,
+            @Wire(7) boolean delaysClaimEnd)
             implements GroupRequest<GroupReply.Allocation> {
         public ListAllocation(Attachment attachment, long offset, long length, @Nullable String sinceBackupId) {
-            this(attachment, offset, length, sinceBackupId, 0, false);
+            this(attachment, offset, length, sinceBackupId, 0, false, false);
         }
 
         /** Returns whether the request only renews or ends the claim of {@code readerId} on its backups. The ID 0 is shared. */
