@@ -65,6 +65,8 @@ class PointRetentionTest {
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
 
         pair.cutLink();
+        // Otherwise the first apply gets a point at once, which is mirrored in a delta of its own.
+        fixture.writePoint();
         BackupFixture.applySpec(north, spec.withRecoveryPoints(List.of(SHORT)));
         BackupFixture.applySpec(
                 north, spec.withRecoveryPoints(List.of(SHORT, new PointSchedule(3_600_000, 7_200_000))));
