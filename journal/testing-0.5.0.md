@@ -31,7 +31,7 @@ A second model reviewed the changed tests of five areas. Three of the writers' t
 - `PointReader.awaitExpiry` excuses any point with an expiry over 3 hours, so a leaked claim passes. It should excuse only a point whose connection failed.
 - `DiskLifecycleSimulation` excuses the removal of any unwritten `from:` disk without a backup. It should use the layout's list of incomplete disks.
 
-The adapted `region_recover_skips_added_node` proves less than the original, because its operator names the missing node. The changes to `StateLimitsTest`, `CredentialDirectoryTest`, `NodeTlsTest`,
+The adapted `region_recover_skips_added_node` proves less than the original, because its operator names the missing node. The original still fails. The changes to `StateLimitsTest`, `CredentialDirectoryTest`, `NodeTlsTest`,
 `HandoverTargetsTest`, `CrashRecoveryIT`, `SupportBundleIT` and `GroupFileValidatorTest` have had no second review. `SupportBundleIT` had asserted that the audit trail shows a password.
 
 Running only the tests near a change let nine cases break unseen until the first full run. Three of them were a real regression.
