@@ -11,3 +11,5 @@ Found by a model tester of 0.4.0 (`held_writes_freeze_migrating_guest`). They st
 **Test.** `MigrationFaultTest.cancelsAndRefusesMigrationsWhileWritesAreHeld`.
 
 **What remains.** If the last phase meets a hold that has just begun, only the write's answer frees QEMU. The guest is then listed as `paused`.
+
+**Cost.** A guest cannot migrate while its writes are held.

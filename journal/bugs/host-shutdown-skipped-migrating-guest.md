@@ -10,3 +10,5 @@ Found by a model tester of 0.4.0 (`host_shutdown_skips_migrating_guest`). The co
 and missed a source that still waits for its target or its thaw.
 
 **Test.** `MigrationFaultTest.cancelsMigrationThatHasNotBegunToSendWhenItsSourceShutsDown`.
+
+**Cost.** A host's shutdown cancels its migrations.

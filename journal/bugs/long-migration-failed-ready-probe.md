@@ -9,3 +9,5 @@ Found by a model tester of 0.4.0 (`long_migration_fails_ready_probe`). The comma
 **Fix.** It begins at the resumption, also for a source that was not ready yet.
 
 **Test.** `MigrationFaultTest.startsReadyTimeoutWhenTargetResumes`.
+
+**Cost.** A guest that never becomes ready is reported later, by the length of the transfer.

@@ -10,3 +10,5 @@ is younger than its activation. Without the age, the abort of an earlier attempt
 **Test.** `OrderedRecoveryTest.startsOnceTheFailoverOfItsDependencyIsRefused`.
 
 **What remains.** A dependency that is cancelled while queued, or refused in a takeover, leaves no such record, so its dependant still waits 5 minutes or for `--force`.
+
+**Cost.** One query every 2 s for each waiting dependant.

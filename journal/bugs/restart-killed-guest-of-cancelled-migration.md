@@ -9,3 +9,5 @@ Found by a model tester of 0.4.0 (`restart_after_cancelled_migration_kills_guest
 **Fix.** That of [the renamed guest](renamed-guest-was-killed-in-migration.md).
 
 **Test.** `MigrationFaultTest.signalsSourceWhoseHandoverIsRemovedOrReplaced`.
+
+**Cost.** None beyond that fix.

@@ -11,3 +11,5 @@ Found by a model tester of 0.4.0 (`restore_as_group_drops_start_after`). The rec
 **Test.** `OrderedRecoveryTest.restoresADeletedGroupWithItsDependencies`.
 
 **Adapted script.** The restore now waits for its blocked server and exits nonzero, as a restore in place does. The script's restore got `--timeout 10s`, and its exit code is no longer checked.
+
+**Cost.** A restored group's servers wait for its dependencies.

@@ -8,3 +8,5 @@
 - **Rejected.** Refusing the undeclared attach, which fails every migration by the manual of 0.4.0. Refusing the target's first write, which loses the guest on arrival.
 - **Remaining gap.** A cold start of a qcow2 guest that attaches to an abandoned, undeclared handover before its expiry sends the same requests as a target. It fences the earlier instance only at its first write, as in 0.4.0. `--instance` closes that gap for every other number.
 - **Tests.** `HandoverTargetsTest.undeclaredTargetOpensAQcow2ImageWithoutFencingTheSource` and `undeclaredTargetProbesTheFirstSectorWithoutFencingTheSource`.
+
+**Cost.** The remaining gap above.
