@@ -31,8 +31,19 @@ A second model reviewed the changed tests of five areas. Three of the writers' t
 - `PointReader.awaitExpiry` excuses any point with an expiry over 3 hours, so a leaked claim passes. It should excuse only a point whose connection failed.
 - `DiskLifecycleSimulation` excuses the removal of any unwritten `from:` disk without a backup. It should use the layout's list of incomplete disks.
 
-The adapted `region_recover_skips_added_node` proves less than the original, because its operator names the missing node. The original still fails. The changes to `StateLimitsTest`, `CredentialDirectoryTest`, `NodeTlsTest`,
-`HandoverTargetsTest`, `CrashRecoveryIT`, `SupportBundleIT` and `GroupFileValidatorTest` have had no second review. `SupportBundleIT` had asserted that the audit trail shows a password.
+The adapted `region_recover_skips_added_node` proves less than the original, because its operator names the missing node. The original still fails. A further model read the remaining changes. `CredentialDirectoryTest` and `NodeTlsTest` are as strict as before. These are not, and are still to be tightened unless marked as intended:
+
+| Test | What can now pass |
+|---|---|
+| The simulator's `DiskSet` | `STALE_CLIENTS` for the whole life of a handle that attached before a clear, and whenever the product itself awaits a confirmation, even wrongly |
+| The simulator's `Operator` | A clear that wrongly reports a connected client for good |
+| `GroupFileValidatorTest` | A group file's unquoted numbers being refused. They were accepted through `YamlFiles` in one run, but no test of that was kept |
+| `SupportBundleIT` | A failure of the bundle's own redaction of audit events, because the events no longer hold passwords |
+| `CrashRecoveryIT` (intended) | The refusal of the survivor's clients without `@EPOCH` |
+| `StateLimitsTest` (intended) | The refusal of new groups at five eighths of the budget |
+| `HandoverTargetsTest` (intended; a known issue) | A cold start that has read the first 512 bytes before the source overwrites them |
+| Adapted `restore_as_group_drops_start_after` | Any failure of the restore after it has created the group |
+| Adapted `fenced_server_takes_handover` | Any error of the last attach |
 
 Running only the tests near a change let nine cases break unseen until the first full run. Three of them were a real regression.
 
