@@ -28,6 +28,7 @@
 #define FENCE_WRITES_AT_SEAL 21
 #define DECIDE_ON_WHOLE_LOG 22
 #define DISCARD_ONLY_OUTSIDE_SET 23
+#define WINNER_KEEPS_COPY 24
 
 #ifndef REMOVED_RULE
 #define REMOVED_RULE 0
@@ -281,6 +282,20 @@ inline discardCopy(node, follower) {
     }
 }
 
+/* A primary without another verified member has the oldest copy emptied, which may still be named in the set.
+   The winner of a later comparison refuses, from its proposal on. */
+inline discardOldestCopy(node, follower, keeper) {
+    d_step {
+        nodes[node].leading && nodes[node].required == 0 && LOG(follower).length > 0 &&
+            nodes[follower].term == nodes[node].term && nodes[keeper].term == nodes[node].term &&
+            LOG(keeper).length >= LOG(follower).length &&
+            (storedPrimary != follower || !RULE(WINNER_KEEPS_COPY));
+        truncateLog(LOG(follower), 0);
+        nodes[follower].complete = 0;
+        nodes[node].matchIndex[follower] = 0
+    }
+}
+
 inline commitEntries(node, awaited) {
     d_step {
         nodes[node].leading && nodes[node].exclusive && nodes[node].requiredEnded == 0;
@@ -480,6 +495,8 @@ end:
     :: installCopy(_pid, PREVIOUS)
     :: discardCopy(_pid, NEXT)
     :: discardCopy(_pid, PREVIOUS)
+    :: discardOldestCopy(_pid, NEXT, PREVIOUS)
+    :: discardOldestCopy(_pid, PREVIOUS, NEXT)
     :: commitEntries(_pid, nodes[_pid].required)
 #if !RULE(COMMIT_ON_ALL_MEMBERS)
     :: commitEntries(_pid, BIT(NEXT))

@@ -107,8 +107,14 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
         call.beginChange(ChangeScope.REGION);
         var request =
                 new GroupRequest.RebuildReplicas(nodeNames.stream().distinct().toList(), dryRun);
-        List<String> sourceNodes =
-                calls.callGroup(groupName, request, GroupCalls.COMMAND_TIMEOUT).sourceNodes();
+        GroupReply.RebuildSources reply = calls.callGroup(groupName, request, GroupCalls.COMMAND_TIMEOUT);
+        if (reply.lacksSpace()) {
+            throw new ApiException(
+                    ApiError.Code.REFUSED,
+                    "group \"%s\" would keep one copy and accept no write, because a second does not fit on nodes=%s; free space there first"
+                            .formatted(groupName, request.nodeNames()));
+        }
+        List<String> sourceNodes = reply.sourceNodes();
         if (sourceNodes.isEmpty()) {
             throw new ApiException(
                     ApiError.Code.REFUSED,

@@ -90,7 +90,9 @@ final class CopyTable {
     /** Returns whether the node's copy waits for space. A report can be older than the node's admission. */
     boolean isWaiting(Placement placement, String nodeName) {
         return waitingNodesByGroup.getOrDefault(placement.groupId(), Set.of()).contains(nodeName)
-                && !placement.hasMember(nodeName);
+                && placement.inSync().stream()
+                        .filter(member -> member.name().equals(nodeName))
+                        .noneMatch(member -> member.namesBoot() && (isRunning(member) || !hasReported(nodeName)));
     }
 
     private @Nullable StoredCopy findCopy(Placement placement, String nodeName) {

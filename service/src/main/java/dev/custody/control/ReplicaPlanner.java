@@ -224,7 +224,7 @@ final class ReplicaPlanner {
 
     /** Returns whether the group has all its copies on live nodes that are not draining. */
     private boolean isMoveOptional(Placement placement) {
-        return placement.inSync().stream()
+        return listLiveMembers(placement).stream()
                         .filter(member -> loads.testNode(member.name(), LoadTable::isLiveCandidate))
                         .count()
                 >= placement.replicas().size();

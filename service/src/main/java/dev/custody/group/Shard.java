@@ -20,6 +20,7 @@ import dev.custody.group.rpc.AttachmentLister;
 import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.rpc.LocalClients;
 import dev.custody.group.rpc.RoutingGroupClient;
@@ -29,6 +30,7 @@ import dev.custody.mirror.MirrorMessage.CustodyQuery;
 import dev.custody.mirror.link.LinkMessage;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RepairProgress;
 import dev.custody.replication.ReplicaManager;
 import dev.custody.replication.ReplicationMessage;
 import dev.custody.runtime.DeferredTasks;
@@ -159,11 +161,20 @@ public final class Shard {
         } else if (primary != null) {
             primary.handleCall(sender, call);
         } else {
-            context.regionNetwork().send(sender.name(), new GroupMessage.RetryLater(call.groupId(), call.callId()));
+            context.regionNetwork().send(sender.name(), answerWithoutServingPrimary(call));
         }
         if (call.request() instanceof GroupRequest.Write write) {
             write.releaseBlocks();
         }
+    }
+
+    /** A primary serves only once it has a second copy, whose repair the status must show until then. */
+    private GroupMessage answerWithoutServingPrimary(GroupMessage.Call call) {
+        List<RepairProgress> repairs =
+                call.request() instanceof GroupRequest.ListRepairs ? replicaManager.findRepairs(call.groupId()) : null;
+        return repairs == null
+                ? new GroupMessage.RetryLater(call.groupId(), call.callId())
+                : new GroupMessage.Response(call.groupId(), call.callId(), new GroupReply.Repairs(repairs));
     }
 
     private void handleWriteOffer(NodeId sender, GroupMessage.WriteOffer offer) {

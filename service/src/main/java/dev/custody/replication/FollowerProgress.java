@@ -28,6 +28,9 @@ final class FollowerProgress {
     /** A shorter wait for space, as until the next checkpoint, is no reason to choose another node. */
     private static final int REPORT_DELAY_TICKS = 40;
 
+    /** A group without a second copy waits this long, in which the controller can choose a spare node. */
+    private static final int STALLED_DISCARD_DELAY_TICKS = 80;
+
     /** The pause after a damaged primary has failed to send ranges. */
     private static final int RANGE_RETRY_TICKS = 40;
 
@@ -58,7 +61,9 @@ final class FollowerProgress {
     private boolean damaged;
     private boolean beyondLogRepair;
     private boolean isReplicaUnusable;
+    private boolean hasDiverged;
     private long hintIndex;
+    private long reportedIndex;
     private long stagedBytes;
     private long damagedBlockCount;
 
@@ -76,8 +81,8 @@ final class FollowerProgress {
     private long maxAvoidedLogBytes = Long.MAX_VALUE;
 
     private long lastComparisonTick;
-    private long nextDiscardTick = NOT_WAITING;
-    private long waitStartTick;
+    private long waitStartTick = NOT_WAITING;
+    private long lastDiscardTick;
 
     FollowerProgress(ReplicationContext context, Primary primary, NodeId node) {
         this.context = context;
@@ -115,6 +120,16 @@ final class FollowerProgress {
         return damaged;
     }
 
+    /** Returns whether the follower has applied an entry that the primary's log lacks. */
+    boolean hasDiverged() {
+        return hasDiverged;
+    }
+
+    /** Returns the end of the follower's log by its last reply; 0 before the first, and after a request to discard its copy. */
+    long getReportedIndex() {
+        return reportedIndex;
+    }
+
     /** Returns whether the follower waits for an image, and has applied no entry that the image would replace. */
     boolean isEmpty() {
         return beyondLogRepair && hintIndex == 0;
@@ -139,7 +154,7 @@ final class FollowerProgress {
 
     /** Returns whether a follower with damaged ranges can catch up from the damaged primary's log, and supply its other ranges. */
     boolean mayRejoinAsSource() {
-        return isFirstReplyDue() || (!damagedRanges.isEmpty() && !needsCopy() && nextDiscardTick == NOT_WAITING);
+        return isFirstReplyDue() || (!damagedRanges.isEmpty() && !needsCopy() && waitStartTick == NOT_WAITING);
     }
 
     private boolean isFirstReplyDue() {
@@ -158,7 +173,7 @@ final class FollowerProgress {
         return (replied || isFirstReplyDue())
                 && !beyondLogRepair
                 && (logSender == null || !logSender.hasFailed())
-                && nextDiscardTick == NOT_WAITING
+                && waitStartTick == NOT_WAITING
                 && (!damaged || !damagedRanges.isEmpty())
                 && AddressRange.subtractRanges(ranges, damagedRanges).equals(ranges);
     }
@@ -179,7 +194,7 @@ final class FollowerProgress {
     }
 
     boolean isStalledForSpace() {
-        return nextDiscardTick != NOT_WAITING && context.getTickCount() - waitStartTick >= REPORT_DELAY_TICKS;
+        return waitStartTick != NOT_WAITING && context.getTickCount() - waitStartTick >= REPORT_DELAY_TICKS;
     }
 
     /** Commits wait for a joiner that is close, which could otherwise trail continuous writes forever. */
@@ -196,7 +211,7 @@ final class FollowerProgress {
     }
 
     private RepairProgress.Phase findRepairPhase() {
-        if (nextDiscardTick != NOT_WAITING) {
+        if (waitStartTick != NOT_WAITING) {
             return RepairProgress.Phase.WAITING_FOR_SPACE;
         } else if (copySender != null && copySender.hasStarted()) {
             return RepairProgress.Phase.COPYING;
@@ -238,6 +253,7 @@ final class FollowerProgress {
             damagedRanges = ack.damagedRanges();
             long previousIndex = getMatchIndex();
             logSender.recordAck(ack);
+            reportedIndex = Math.max(reportedIndex, getMatchIndex());
             if (previousIndex > 0 && !primary.isRequired(node)) {
                 recordSentBytes(log.estimateBytes(previousIndex, getMatchIndex()));
             }
@@ -268,7 +284,7 @@ final class FollowerProgress {
             waitForSpace();
             return;
         }
-        nextDiscardTick = NOT_WAITING;
+        waitStartTick = NOT_WAITING;
         if (isNearlyCaughtUp() || (copySender != null && copySender.hasFailed())) {
             hasOutlastedLog = false;
             copyPacer = null;
@@ -352,6 +368,8 @@ final class FollowerProgress {
         damagedRanges = rejection.damagedRanges();
         isReceivingRanges = false;
         hintIndex = rejection.hintIndex();
+        reportedIndex = rejection.hintIndex();
+        hasDiverged = rejection.diverged();
         stagedBytes = rejection.stagedBytes();
         isReplicaUnusable =
                 rejection.diverged() || (isReplicaUnusable && (copySender == null || !copySender.hasSentLastChunk()));
@@ -442,21 +460,28 @@ final class FollowerProgress {
     private void waitForSpace() {
         close();
         sessionId = primary.createSessionId();
-        if (nextDiscardTick == NOT_WAITING) {
+        if (waitStartTick == NOT_WAITING) {
             waitStartTick = context.getTickCount();
-            nextDiscardTick = context.getTickCount() + DISCARD_INTERVAL_TICKS;
             LOG.warn(
                     "groupId={}: the replica on node={} stays out of sync until it has {} bytes available",
                     primary.getGroupId(),
                     node.name(),
                     computeRequiredBytes(needsCopy()));
-        } else if (context.getTickCount() >= nextDiscardTick
-                && primary.getFollowers().isCopyDispensable(node)) {
-            nextDiscardTick = context.getTickCount() + DISCARD_INTERVAL_TICKS;
+        } else if (isDiscardDue()) {
+            lastDiscardTick = context.getTickCount();
+            reportedIndex = 0;
             // Without its copy, the follower needs a full image, however few changes it lacks now.
             long requiredBytes = computeRequiredBytes(false) + Math.max(0, store.estimateCopyBytes() - stagedBytes);
             context.outbox()
                     .send(node, new DiscardCopy(primary.getGroupId(), primary.getTerm(), sessionId, requiredBytes));
         }
+    }
+
+    private boolean isDiscardDue() {
+        long elapsedTicks = context.getTickCount() - Math.max(waitStartTick, lastDiscardTick);
+        return primary.getFollowers().isCopyDispensable(node)
+                ? elapsedTicks >= DISCARD_INTERVAL_TICKS
+                : elapsedTicks >= STALLED_DISCARD_DELAY_TICKS
+                        && primary.getFollowers().getSecondCopySpace().mayDiscardCopy(this);
     }
 }

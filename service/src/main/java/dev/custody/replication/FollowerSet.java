@@ -42,6 +42,7 @@ final class FollowerSet {
     private final SpaceShortage shortage;
     private final Map<NodeId, FollowerProgress> followers = new LinkedHashMap<>();
     private final PayloadDistributor payloads;
+    private final SecondCopySpace secondCopySpace;
     private List<NodeId> requiredMembers = List.of();
     private List<String> requestedSuccessorNames = List.of();
     private int observedVersion = -1;
@@ -56,6 +57,7 @@ final class FollowerSet {
         this.primary = primary;
         shortage = new SpaceShortage(context);
         payloads = new PayloadDistributor(context, primary, followers.values());
+        secondCopySpace = new SecondCopySpace(context, replica, primary, followers.values());
     }
 
     boolean isRequired(NodeId node) {
@@ -180,10 +182,20 @@ final class FollowerSet {
         return !containsName(requiredMembers, node.name()) && primary.isServing() && hasEnoughIntactMembers();
     }
 
-    /** Omits an outdated copy that a block repair or a recovery may need, because those ask only the placement's nodes. */
+    SecondCopySpace getSecondCopySpace() {
+        return secondCopySpace;
+    }
+
+    /**
+     * Omits an outdated copy that a block repair or a recovery may need, because those ask only the placement's nodes. An
+     * unverified member remains one of them until the group has a second copy.
+     */
     List<WaitingCopy> listWaitingCopies() {
-        return listFollowers(follower ->
-                        follower.isStalledForSpace() && (follower.isEmpty() || isCopyDispensable(follower.getNode())))
+        return listFollowers(follower -> follower.isStalledForSpace()
+                        && (follower.isEmpty()
+                                || isCopyDispensable(follower.getNode())
+                                || replica.getPlacement()
+                                        .hasMember(follower.getNode().name())))
                 .stream()
                 .map(node -> new WaitingCopy(
                         primary.getGroupId(),

@@ -143,6 +143,11 @@ final class Primary implements Role, ReplicatedLog {
     }
 
     @Override
+    public boolean hasSpaceForSecondCopy(String sourceName) {
+        return followers.getSecondCopySpace().hasSpaceBeside(sourceName);
+    }
+
+    @Override
     public List<String> listDamagedNodes() {
         return followers.listDamagedNodes();
     }

@@ -4,6 +4,7 @@ import dev.custody.model.BlockBatch;
 import dev.custody.model.LogPosition;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RepairProgress;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
 import dev.custody.replication.ReplicationMessage.LogReport;
 import dev.custody.replication.ReplicationMessage.PayloadRequest;
@@ -86,6 +87,12 @@ final class Replica {
 
     List<WaitingCopy> listWaitingCopies() {
         return role instanceof Primary primary ? primary.getFollowers().listWaitingCopies() : List.of();
+    }
+
+    /** Returns null unless this replica is the primary, which need not serve yet. */
+    @Nullable
+    List<RepairProgress> findRepairs() {
+        return role instanceof Primary primary ? primary.listRepairs() : null;
     }
 
     boolean leadsQuorumWithoutSpace() {

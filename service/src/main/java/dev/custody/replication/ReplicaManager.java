@@ -3,6 +3,7 @@ package dev.custody.replication;
 import dev.custody.model.BlockBatch;
 import dev.custody.model.NodeId;
 import dev.custody.model.Placement;
+import dev.custody.model.RepairProgress;
 import dev.custody.replication.ReplicationMessage.BulkPayload;
 import dev.custody.replication.ReplicationMessage.Continuation;
 import dev.custody.replication.ReplicationMessage.ContinuationRequest;
@@ -165,6 +166,12 @@ public final class ReplicaManager {
     public @Nullable StateMachine findStateMachine(UUID groupId) {
         Replica replica = replicas.get(groupId);
         return replica == null ? null : replica.getCopy().getStateMachine();
+    }
+
+    /** See {@link Replica#findRepairs}. */
+    public @Nullable List<RepairProgress> findRepairs(UUID groupId) {
+        Replica replica = replicas.get(groupId);
+        return replica == null ? null : replica.findRepairs();
     }
 
     /** See {@link Primary#hasQuorumWithoutSpace}. Such a primary may not serve yet. */

@@ -62,6 +62,9 @@ public interface ReplicatedLog {
     /** Lists the repairs of the running replicas that are not in sync. */
     List<RepairProgress> listRepairs();
 
+    /** Returns whether a running replica would find space for an image if only {@code sourceName} stayed in sync. */
+    boolean hasSpaceForSecondCopy(String sourceName);
+
     /** Moves the primary role to one of {@code nodeNames} as soon as one can take it. An empty list cancels the request. */
     void requestHandover(List<String> nodeNames);
 

@@ -454,6 +454,22 @@ class ReplicaPlannerTest {
         assertThat(planChanges()).isEmpty();
     }
 
+    /** Boot ID 0 is that of an unverified member, and 2 that of an ended boot. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void movesWaitingSecondCopyToSpareNode(long bootId) {
+        createLargeGroups(1, 600, 0);
+        List.of("n1", "n2").forEach(name -> putNode(name, true, false, 800 * MIB, 50 * MIB));
+        Placement placement = placements.get("g0").withReplicas("n0", List.of("n0", "n1", "n2"));
+        storeMembers(placement, List.of(new NodeId("n0", 1), new NodeId("n1", bootId), new NodeId("n2", bootId)));
+        reportWaitingCopy("g0", "n1", 200);
+        reportWaitingCopy("g0", "n2", 200);
+
+        assertThat(planChanges())
+                .singleElement()
+                .satisfies(change -> assertThat(change.replicas()).contains("n0", "n3"));
+    }
+
     @Test
     void ignoresReportAboutInSyncMember() {
         startRepair(150, 600);
@@ -738,8 +754,11 @@ class ReplicaPlannerTest {
     }
 
     private void storePlacement(Placement change, List<String> inSyncNames) {
-        List<NodeId> inSync =
-                inSyncNames.stream().map(name -> new NodeId(name, 1)).toList();
+        storeMembers(
+                change, inSyncNames.stream().map(name -> new NodeId(name, 1)).toList());
+    }
+
+    private void storeMembers(Placement change, List<NodeId> inSync) {
         placements.put(
                 change.groupName(),
                 new Placement(

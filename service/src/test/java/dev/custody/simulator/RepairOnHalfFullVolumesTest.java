@@ -1,15 +1,17 @@
 package dev.custody.simulator;
 
 import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.RepairProgress;
 import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North's volumes hold one copy of the group, and have space for only half of a second. */
 final class RepairOnHalfFullVolumesTest {
@@ -44,13 +46,53 @@ final class RepairOnHalfFullVolumesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no old copy is discarded to make space while the primary does not serve",
-            withExceptions = AssertionError.class)
     void servesReadsAfterRebuildOfTwoReplicas() {
-        rebuildReplicas(followers);
+        assertThat(rebuildReplicas(followers).sourceNodes()).hasSize(1);
 
         assertServesReads();
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+        assertThat(pair.north.region().isFullyReplicated()).isTrue();
+    }
+
+    @Test
+    void servesReadsAfterRebuildOfThePrimaryAndAFollower() {
+        List<SimulatedNode> nodes = List.of(pair.findPrimary(pair.north), followers.getFirst());
+        assertThat(rebuildReplicas(nodes).sourceNodes()).hasSize(1);
+
+        assertServesReads();
+    }
+
+    @Test
+    void refusesRebuildOfTwoReplicasOnFullVolumes() {
+        followers.forEach(node -> node.getVolume().setCapacityBytes(capacityBytes - DISK_BYTES));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(rebuildReplicas(followers)).isEqualTo(new GroupReply.RebuildSources(List.of(), true));
+
+        assertServesReads();
+        assertThat(pair.north.region().isFullyReplicated()).isTrue();
+    }
+
+    @Test
+    void refusesRebuildOfOneReplicaThatDoesNotFitWhileAnotherIsDown() {
+        followers.getLast().crash();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(rebuildReplicas(followers.subList(0, 1)).lacksSpace()).isTrue();
+
+        assertServesReads();
+    }
+
+    @Test
+    void listsRepairsOfAGroupThatWaitsForItsSecondCopy() {
+        restartWithRolledBackFollowers(capacityBytes - DISK_BYTES);
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+
+        assertThat(pair.north
+                        .awaitReply(PairFixture.GROUP_NAME, new GroupRequest.ListRepairs())
+                        .repairs())
+                .extracting(RepairProgress::phase)
+                .containsExactly(RepairProgress.Phase.WAITING_FOR_SPACE, RepairProgress.Phase.WAITING_FOR_SPACE);
     }
 
     @Test
@@ -61,9 +103,6 @@ final class RepairOnHalfFullVolumesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no old copy is discarded to make space while the primary does not serve",
-            withExceptions = AssertionError.class)
     void servesReadsAfterRestartWithTwoRolledBackDisks() {
         restartWithRolledBackFollowers(capacityBytes);
 
@@ -75,9 +114,9 @@ final class RepairOnHalfFullVolumesTest {
         pair.scheduler.runFor(Duration.ofMinutes(2));
     }
 
-    private void rebuildReplicas(List<SimulatedNode> nodes) {
+    private GroupReply.RebuildSources rebuildReplicas(List<SimulatedNode> nodes) {
         List<String> nodeNames = nodes.stream().map(SimulatedNode::getName).toList();
-        pair.north.tryCall(PairFixture.GROUP_NAME, new GroupRequest.RebuildReplicas(nodeNames, false));
+        return pair.north.awaitReply(PairFixture.GROUP_NAME, new GroupRequest.RebuildReplicas(nodeNames, false));
     }
 
     private void restartWithRolledBackFollowers(long followerCapacityBytes) {

@@ -12,6 +12,7 @@ import dev.custody.api.model.EnsembleHealth.MemberState;
 import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.model.NameLists;
+import dev.custody.model.RepairProgress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,31 @@ final class RegionHealthReport {
                                                 .distinct()
                                                 .sorted()
                                                 .toList()))));
-        return text + RepairTable.formatRegion(regionName, missingReplicas);
+        return text
+                + formatGroupsWithoutSpace(regionName, missingReplicas)
+                + RepairTable.formatRegion(regionName, missingReplicas);
+    }
+
+    private static String formatGroupsWithoutSpace(String regionName, List<MissingReplica> missingReplicas) {
+        List<MissingReplica> groups = missingReplicas.stream()
+                .filter(group -> group.inSyncCount() < 2 && !group.repairs().isEmpty())
+                .filter(group -> group.repairs().stream()
+                        .allMatch(repair -> repair.phase() == RepairProgress.Phase.WAITING_FOR_SPACE))
+                .toList();
+        if (groups.isEmpty()) {
+            return "";
+        }
+        return "These groups of %s accept no write until a second copy fits: %s. If this lasts, free space on %s, or add a storage node.%n"
+                .formatted(
+                        regionName,
+                        NameLists.abbreviateNames(
+                                groups.stream().map(MissingReplica::group).toList(), MAX_NAMED_GROUP_COUNT),
+                        NameLists.abbreviateNames(groups.stream()
+                                .flatMap(group -> group.repairs().stream())
+                                .map(RepairProgress::node)
+                                .distinct()
+                                .sorted()
+                                .toList()));
     }
 
     private static String formatSpace(RegionStatus status) {

@@ -58,6 +58,23 @@ class NodeMaintenanceCommandTest {
                 .containsPattern("b +n1 +copying +1.0 MiB +30.0 MiB +2.0 MiB/s +15 ?s\\na +n1 +queued");
     }
 
+    @Test
+    void namesGroupsWhoseSecondCopyWaitsForSpace() {
+        var waiting = new RepairProgress("n1", RepairProgress.Phase.WAITING_FOR_SPACE, 0, 1 << 20, 0, null);
+        var running = new RepairProgress("n2", RepairProgress.Phase.COPYING, 1 << 20, 30 << 20, 2 << 20, 15.0);
+        List<MissingReplica> entries = List.of(
+                new MissingReplica("a", 1, List.of("n1", "n2"), List.of(waiting)),
+                new MissingReplica("b", 1, List.of("n1", "n2"), List.of(waiting, running)),
+                new MissingReplica("c", 2, List.of("n1"), List.of(waiting)));
+        cluster.north.setHandler(
+                "/v1/nodes",
+                _ -> new NodeList(
+                        "north", new EnsembleHealth(null, List.of()), WitnessStatus.NONE, List.of(), entries));
+
+        assertThat(cluster.runCommand("node list --region north").stdout())
+                .contains("accept no write until a second copy fits: a. If this lasts, free space on n1, or add");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "--for 2h, '', dry_run=false&duration_seconds=7200",

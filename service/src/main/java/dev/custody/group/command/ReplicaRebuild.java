@@ -20,10 +20,16 @@ public final class ReplicaRebuild {
                 .filter(name -> !request.nodeNames().contains(name))
                 .sorted()
                 .toList();
+        if (sourceNodes.size() == 1
+                && context.getLog().listIntactNodes().size() > 1
+                && !context.getLog().hasSpaceForSecondCopy(sourceNodes.getFirst())) {
+            respond.accept(new GroupReply.RebuildSources(List.of(), true));
+            return;
+        }
         if (!sourceNodes.isEmpty() && !request.dryRun()) {
             context.propose(new GroupCommand.RebuildReplicas(request.nodeNames()));
             context.getLog().recordRebuildRequest(request.nodeNames());
         }
-        context.publish(() -> respond.accept(new GroupReply.RebuildSources(sourceNodes)));
+        context.publish(() -> respond.accept(new GroupReply.RebuildSources(sourceNodes, false)));
     }
 }

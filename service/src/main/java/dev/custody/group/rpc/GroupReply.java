@@ -186,9 +186,14 @@ public sealed interface GroupReply {
             @Wire(20) @Nullable String replicaId)
             implements GroupReply {}
 
-    /** The intact in-sync members from which a rebuild can copy. If there is none, it was refused. */
+    /**
+     * The intact in-sync members from which a rebuild can copy. If there is none, it was refused.
+     *
+     * @param lacksSpace whether it was refused because one copy would remain, and a second would not fit
+     */
     @Wire(161)
-    record RebuildSources(@Wire(1) List<String> sourceNodes) implements GroupReply {}
+    record RebuildSources(
+            @Wire(1) List<String> sourceNodes, @Wire(30) boolean lacksSpace) implements GroupReply {}
 
     @Wire(330)
     record Repairs(@Wire(1) List<RepairProgress> repairs) implements GroupReply {}
