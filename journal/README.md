@@ -103,6 +103,7 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 - [A failing disk, and what remains of one view of health](failure-detection.md)
 - [Repairing a damaged index or checksum page by its range](range-repair.md)
 - [Stopping a region](region-stop.md)
+- [Request records](request-records.md)
 - [One space ledger for each node](space-ledger.md)
 
 ## Storage and formats

@@ -1,7 +1,9 @@
-# A repeated restart moves a server back (open)
+# A repeated restart moves the server back
 
-Found by a model tester of 0.4.0, with `repeated_restart_request_acts_twice`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `repeated_restart_request_acts_twice`. `server restart` was repeated with its request ID after a later move, and stopped the server again.
 
-**Cause,** according to the tester. Only the ID of a server's newest handover is remembered.
+**Cause** and **fix** are those of [the repeated completion](repeated-complete-ends-next-handover.md). The repeat is refused.
 
-**Test.** `RepeatedServerRequestTest`, expected to fail.
+**Test.** `RepeatedRequestsTest`, `RepeatedServerRequestTest.repeatedRestartDoesNotUndoLaterMove`.
+
+**Cost.** None beyond that fix's.

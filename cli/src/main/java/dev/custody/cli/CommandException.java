@@ -24,7 +24,7 @@ public final class CommandException extends RuntimeException {
 
     /** Gives the API's refusal its exit code, and returns any other {@code exception} unchanged. */
     public static RuntimeException convertRefusal(ApiException exception) {
-        return exception.getCode() == ApiError.Code.REFUSED
+        return exception.getCode() == ApiError.Code.REFUSED || exception.getCode() == ApiError.Code.REQUEST_ID_CONFLICT
                 ? new CommandException(ExitCode.REFUSED, String.valueOf(exception.getMessage()))
                 : exception;
     }

@@ -8,6 +8,7 @@ import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.Readiness;
 import dev.custody.api.model.RegionView;
+import dev.custody.api.model.RequestHeaders;
 import dev.custody.model.WitnessStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +28,7 @@ import java.util.concurrent.Executors;
 public final class FakeNode implements AutoCloseable {
     public static final String TOKEN = "test-token";
 
-    public record Request(String path, String query, JsonNode body, String changeCount) {}
+    public record Request(String path, String query, JsonNode body, String changeCount, String requestId) {}
 
     /** Returns an {@link ApiError}, raw bytes, or a record to send as JSON. */
     public interface Handler {
@@ -109,7 +110,8 @@ public final class FakeNode implements AutoCloseable {
                     uri.getPath(),
                     uri.getQuery(),
                     Json.MAPPER.readTree(exchange.getRequestBody()),
-                    exchange.getRequestHeaders().getFirst(ChangeCount.HEADER));
+                    exchange.getRequestHeaders().getFirst(ChangeCount.HEADER),
+                    exchange.getRequestHeaders().getFirst(RequestHeaders.REQUEST_ID));
             Object response = frozen ? null : createResponse(exchange, request);
             if (frozen) {
                 closed.await();

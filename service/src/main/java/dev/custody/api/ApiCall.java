@@ -6,18 +6,26 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import dev.custody.api.model.Json;
+import dev.custody.api.model.RequestHeaders;
 import dev.custody.control.ChangeScope;
+import dev.custody.model.Digests;
 import dev.custody.security.Caller;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.util.UrlEncoded;
@@ -33,6 +41,7 @@ final class ApiCall {
     private static final String BODY_ATTRIBUTE = "custody.body";
 
     private static final String CHANGE_ATTRIBUTE = "custody.change";
+    private static final String RECORD_ATTRIBUTE = "custody.record";
 
     private final Context context;
 
@@ -78,6 +87,67 @@ final class ApiCall {
         ChangeRequest change = context.attribute(CHANGE_ATTRIBUTE);
         if (change != null) {
             change.checkNotSuperseded(scope);
+        }
+    }
+
+    void setRecordedRequest(RecordedRequest request) {
+        context.attribute(RECORD_ATTRIBUTE, request);
+    }
+
+    /** Returns null for a dry run, and unless the client has supplied a request ID that the route records. */
+    @Nullable
+    RecordedRequest findRecordedRequest() {
+        return context.attribute(RECORD_ATTRIBUTE);
+    }
+
+    /** Requests with one ID and one subject are repeats of each other. The default is the path. Call it before the change begins. */
+    void setRequestSubject(Supplier<String> computeSubject) {
+        RecordedRequest request = findRecordedRequest();
+        if (request != null) {
+            request.setSubject(computeSubject.get());
+        }
+    }
+
+    /**
+     * Returns what {@code readVersion} returned in the first attempt of this request that may have acted. A change that is
+     * conditional on that version acts once. Call it after the change has begun.
+     */
+    long pinVersion(LongSupplier readVersion) {
+        RecordedRequest request = findRecordedRequest();
+        return request == null ? readVersion.getAsLong() : request.pinVersion(readVersion);
+    }
+
+    void recordResponse(byte[] json) {
+        RecordedRequest request = findRecordedRequest();
+        if (request != null) {
+            request.recordResponse(json);
+        }
+    }
+
+    /** Tells the client and the audit trail that an earlier attempt has made the change. */
+    void markRepeated() {
+        context.header(RequestHeaders.REPEATED, "true");
+    }
+
+    boolean isRepeated() {
+        return context.res().containsHeader(RequestHeaders.REPEATED);
+    }
+
+    /** Covers the query and the body, whatever the order of their keys. */
+    long digestParameters() {
+        JsonNode body = parseBody(Json.MAPPER::readTree);
+        String text = new TreeMap<>(parseQuery()) + " " + (body.isEmpty() ? "" : formatCanonicalJson(body));
+        return ByteBuffer.wrap(Digests.computeSha256(text)).getLong();
+    }
+
+    static String formatCanonicalJson(JsonNode body) {
+        try {
+            return Json.MAPPER
+                    .writer()
+                    .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+                    .writeValueAsString(body);
+        } catch (JsonProcessingException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 

@@ -77,8 +77,8 @@ final class ChangeRequest {
         try {
             ChangeTable table;
             do {
-                table = readCheckedTable(scope).recordChange(scope);
-            } while (!counter.tryStoreTable(table));
+                table = tryRecordChange(readCheckedTable(scope), scope);
+            } while (table == null);
             hasBegun = true;
             expectedCount = expectedCount == null ? null : table.getCount();
             return table;
@@ -87,6 +87,15 @@ final class ChangeRequest {
                 lock.unlock();
             }
         }
+    }
+
+    private @Nullable ChangeTable tryRecordChange(ChangeTable table, ChangeScope scope) {
+        RecordedRequest request = new ApiCall(context).findRecordedRequest();
+        if (request != null) {
+            return request.tryBegin(table, scope);
+        }
+        ChangeTable next = table.recordChange(scope);
+        return counter.tryStoreTable(next) ? next : null;
     }
 
     private ChangeTable readCheckedTable(ChangeScope scope) {

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,6 +12,7 @@ import dev.custody.api.model.ApplyResult.GroupChange;
 import dev.custody.api.model.GroupFile;
 import dev.custody.api.model.GroupFileValidator;
 import dev.custody.api.model.GroupFileValidator.ValidGroup;
+import dev.custody.api.model.Json;
 import dev.custody.control.ChangeScope;
 import dev.custody.control.NodeStatus;
 import dev.custody.control.Region;
@@ -23,6 +25,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
+import dev.custody.model.Digests;
 import dev.custody.model.DiskSource;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
@@ -36,9 +39,11 @@ import dev.custody.model.ServerSpec;
 import dev.custody.model.ServerStopText;
 import dev.custody.model.SpecDifference;
 import dev.custody.model.SpecEffect;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +76,7 @@ final class GroupFileApplier {
                 .forEach(group ->
                         group.sources().values().forEach(source -> CallerScope.checkGroup(source.getGroupName())));
         ChangeScope scope = ChangeScope.createForApply(groups.keySet());
+        call.setRequestSubject(() -> digestSpecs(groups.values()));
         call.beginChange(scope);
         Set<String> placedNames = groups.keySet().stream()
                 .filter(name -> region.findPlacement(name) != null)
@@ -131,6 +137,14 @@ final class GroupFileApplier {
                     call);
         }
         return new ApplyResult(region.getName(), dryRun, List.copyOf(changes.values()));
+    }
+
+    /** One command, such as an import, can apply several files with its request ID. */
+    private static String digestSpecs(Collection<ValidGroup> groups) {
+        MessageDigest digest = Digests.createSha256();
+        groups.forEach(group -> digest.update(ApiCall.formatCanonicalJson(Json.MAPPER.valueToTree(group.spec()))
+                .getBytes(UTF_8)));
+        return HexFormat.of().formatHex(digest.digest());
     }
 
     private Map<String, ValidGroup> validateFile(GroupFile file) {

@@ -51,6 +51,7 @@ final class GroupRoutes {
                 Route.createChange(
                         "/v1/groups/apply",
                         "apply_groups",
+                        RepeatPolicy.RERUN_IF_LATEST,
                         call -> applier.applyFile(call.readBody(ApplyRequest.class), call.getFlag("dry_run"), call),
                         "dry_run",
                         "force",

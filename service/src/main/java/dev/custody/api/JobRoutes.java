@@ -84,15 +84,21 @@ final class JobRoutes {
 
     List<Route> listRoutes() {
         return List.of(
-                Route.createChange(JOBS_PATH, "submit_job", this::submitJob),
+                Route.createChange(JOBS_PATH, "submit_job", RepeatPolicy.JOIN_JOB, this::submitJob),
                 Route.createGet(
                         "/v1/jobs",
                         call -> listJobs(call, (int) call.getInteger("limit", DEFAULT_LIST_LIMIT, MAX_LIST_LIMIT)),
                         "limit"),
                 Route.createGet("/v1/jobs/{request_id}", this::showJob, "wait_seconds"),
                 Route.createGet("/v1/jobs/{request_id}/progress", this::showProgress),
-                Route.createChange("/v1/jobs/{request_id}/priority", "set_job_priority", this::setPriority, "dry_run"),
-                Route.createChange("/v1/jobs/{request_id}/cancel", "cancel_job", this::cancelJob));
+                Route.createChange(
+                        "/v1/jobs/{request_id}/priority",
+                        "set_job_priority",
+                        RepeatPolicy.RERUN_IF_LATEST,
+                        this::setPriority,
+                        "dry_run"),
+                Route.createChange(
+                        "/v1/jobs/{request_id}/cancel", "cancel_job", RepeatPolicy.RERUN_IF_LATEST, this::cancelJob));
     }
 
     private JobView submitJob(ApiCall call) {

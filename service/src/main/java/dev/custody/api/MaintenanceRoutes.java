@@ -71,10 +71,26 @@ final class MaintenanceRoutes {
                                 restrictToCall(call).removeNode(name, call.getFlag(FORCE), call.getFlag(DRY_RUN)),
                         DRY_RUN,
                         FORCE),
-                Route.createChange("/v1/groups/recover", "recover_groups", this::recoverGroups, DRY_RUN),
-                Route.createChange("/v1/region/stop", "stop_region", this::stopRegion, DRY_RUN, FORCE),
+                Route.createChange(
+                        "/v1/groups/recover",
+                        "recover_groups",
+                        RepeatPolicy.REPLAY_RESPONSE,
+                        this::recoverGroups,
+                        DRY_RUN),
+                Route.createChange(
+                        "/v1/region/stop",
+                        "stop_region",
+                        RepeatPolicy.REPLAY_RESPONSE,
+                        this::stopRegion,
+                        DRY_RUN,
+                        FORCE),
                 // A node that waits for a ZooKeeper quorum is not ready.
-                Route.createChange("/v1/region/recover", "recover_region", this::recoverRegion, DRY_RUN)
+                Route.createChange(
+                                "/v1/region/recover",
+                                "recover_region",
+                                RepeatPolicy.UNRECORDED,
+                                this::recoverRegion,
+                                DRY_RUN)
                         .allowWhileStarting());
     }
 
@@ -100,6 +116,7 @@ final class MaintenanceRoutes {
         return Route.createChange(
                 "/v1/nodes/{node}/" + pathSuffix,
                 action,
+                RepeatPolicy.REPLAY_RESPONSE,
                 call -> {
                     String name =
                             ApiException.validateInput(() -> Names.checkName("node", call.getPathParameter("node")));
@@ -152,6 +169,33 @@ final class MaintenanceRoutes {
     private RegionStopView stopRegion(ApiCall call) {
         call.checkEmptyBody();
         boolean dryRun = call.getFlag(DRY_RUN);
+        List<String> nodeNames = region.listNodes().stream()
+                .filter(NodeStatus::live)
+                .map(NodeStatus::name)
+                .toList();
+        if (dryRun) {
+            checkReplicasInSync(call);
+        } else if (hasOrderedStop(call)) {
+            call.markRepeated();
+        } else {
+            checkReplicasInSync(call);
+            restrictToCall(call).stopRegion();
+        }
+        return new RegionStopView(
+                dryRun,
+                nodeNames,
+                "the %d running nodes of region %s exit. Servers that still run there wait for their disks, and the other region takes over the groups that have auto_takeover"
+                        .formatted(nodeNames.size(), region.getName()));
+    }
+
+    /** An earlier attempt's node can fail between the order and the record of its response. */
+    private boolean hasOrderedStop(ApiCall call) {
+        call.beginChange(ChangeScope.REGION);
+        long version = maintenance.readStopOrderVersion();
+        return call.pinVersion(() -> version) != version;
+    }
+
+    private void checkReplicasInSync(ApiCall call) {
         List<String> groupNames = monitor.probeMissingReplicas().stream()
                 .map(MissingReplica::group)
                 .toList();
@@ -161,18 +205,6 @@ final class MaintenanceRoutes {
                     "groups %s have fewer than three copies in sync, and may lose data if a machine does not return; wait until `custody status` shows no missing replica, or pass --force"
                             .formatted(NameLists.abbreviateNames(groupNames)));
         }
-        List<String> nodeNames = region.listNodes().stream()
-                .filter(NodeStatus::live)
-                .map(NodeStatus::name)
-                .toList();
-        if (!dryRun) {
-            restrictToCall(call).stopRegion();
-        }
-        return new RegionStopView(
-                dryRun,
-                nodeNames,
-                "the %d running nodes of region %s exit. Servers that still run there wait for their disks, and the other region takes over the groups that have auto_takeover"
-                        .formatted(nodeNames.size(), region.getName()));
     }
 
     private RegionRecoveryView recoverRegion(ApiCall call) {

@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The region's identity, pairing, summary and nodes. */
 final class RegionRoutes {
+    /** One command pairs the regions and sets their witness, and neither step must count as a later change than the other. */
+    static final String PAIRING_SUBJECT = "pairing";
+
     private static final int MAX_REPLACEMENT_COUNT = 1_000;
     static final int MAX_NODE_COUNT = 1024;
 
@@ -82,7 +85,10 @@ final class RegionRoutes {
         return List.of(
                 Route.createGet("/v1/region", _ -> describeRegion(region.findRegionPair())),
                 Route.createChange(
-                        "/v1/region/pair", "pair_region", call -> pairRegion(call.readBody(PairRequest.class), call)),
+                        "/v1/region/pair",
+                        "pair_region",
+                        RepeatPolicy.RERUN_IF_LATEST,
+                        call -> pairRegion(call.readBody(PairRequest.class), call)),
                 Route.createGet("/v1/status", _ -> summarizeRegion()),
                 Route.createGet("/v1/nodes", _ -> listNodes()));
     }
@@ -108,6 +114,7 @@ final class RegionRoutes {
     }
 
     private RegionView pairRegion(PairRequest peer, ApiCall call) {
+        call.setRequestSubject(() -> PAIRING_SUBJECT);
         checkPairRequest(peer);
         if (peer.replace()) {
             checkPeerIsLost(peer);

@@ -1,17 +1,23 @@
 package dev.custody.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.GroupRecoveryView;
+import dev.custody.api.model.RequestHeaders;
 import dev.custody.api.model.ServerChangeView;
 import dev.custody.control.AuditTrail;
 import dev.custody.control.ChangeRequestCounter;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.Names;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
@@ -21,12 +27,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Records each changing request before it runs, so a request that cannot be recorded changes nothing. It reads only
+ * Records each changing request before it runs, so a request that cannot be recorded changes nothing, and runs it once for its request ID. It reads only
  * the conventions that all routes share, and therefore covers a new route without any code for it.
  */
 record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock changeLock) {
     private static final Logger LOG = LoggerFactory.getLogger(RequestAuditor.class);
-    private static final String REQUEST_ID_HEADER = "X-Request-Id";
     private static final String REQUEST_ID = "request_id";
     private static final String DRY_RUN = "dry_run";
     private static final int MAX_DETAIL_LENGTH = 1000;
@@ -56,12 +61,47 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
                 ? outcome -> trail.submitEvents(List.of(event.withOutcome(outcome)), () -> {})
                 : trail.recordEvent(event);
         try {
-            route.handler().handle(context);
+            runOnce(route, context, body.requestId() == null ? context.header(RequestHeaders.REQUEST_ID) : requestId);
         } catch (Exception failure) {
             recordOutcome.accept(ApiServer.classifyError(failure).name().toLowerCase(Locale.ROOT));
             throw failure;
         }
-        recordOutcome.accept(classifyResponse(context.attribute(Route.RESPONSE_ATTRIBUTE)));
+        recordOutcome.accept(
+                call.isRepeated()
+                        ? AuditEvent.REPEATED
+                        : classifyResponse(context.attribute(Route.RESPONSE_ATTRIBUTE)));
+    }
+
+    /** {@code suppliedId} is null if the client has given the request no ID. A job's ID does not identify a request about that job. */
+    private void runOnce(Route route, Context context, @Nullable String suppliedId) throws Exception {
+        RepeatPolicy policy = requireNonNull(route.repeatPolicy());
+        if (suppliedId == null
+                || suppliedId.equals(context.pathParamMap().get(REQUEST_ID))
+                || policy == RepeatPolicy.JOIN_JOB
+                || policy == RepeatPolicy.UNRECORDED) {
+            route.handler().handle(context);
+            return;
+        }
+        var call = new ApiCall(context);
+        var request = new RecordedRequest(
+                changes,
+                policy,
+                ApiException.validateInput(() -> Names.checkId("request", suppliedId)),
+                route.path() + new TreeMap<>(context.pathParamMap()),
+                policy == RepeatPolicy.REPLAY_RESPONSE ? call.digestParameters() : 0);
+        String firstResponse = request.findFirstResponse();
+        if (firstResponse != null) {
+            call.markRepeated();
+            context.contentType(ContentType.APPLICATION_JSON).result(firstResponse.getBytes(UTF_8));
+            return;
+        }
+        call.setRecordedRequest(request);
+        try {
+            route.handler().handle(context);
+        } catch (Exception failure) {
+            request.recordFailure(ApiServer.classifyError(failure));
+            throw failure;
+        }
     }
 
     private void admitChange(Route route, Context context) {
@@ -101,7 +141,9 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
 
     private static String resolveRequestId(Context context, BodySummary body) {
         String requestId = Stream.of(
-                        body.requestId(), context.pathParamMap().get(REQUEST_ID), context.header(REQUEST_ID_HEADER))
+                        body.requestId(),
+                        context.pathParamMap().get(REQUEST_ID),
+                        context.header(RequestHeaders.REQUEST_ID))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseGet(() -> UUID.randomUUID().toString());

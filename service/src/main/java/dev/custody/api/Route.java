@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role what the caller's token must allow; null if the route needs no token
  * @param auditAction the action under which its requests enter the audit trail; null if it changes nothing
+ * @param repeatPolicy how it acts once for a request ID; null if it changes nothing
  * @param servedWhileStarting whether it is served before the node has first been ready
  */
 record Route(
@@ -23,6 +24,7 @@ record Route(
         Set<String> queryParameters,
         @Nullable Role role,
         @Nullable String auditAction,
+        @Nullable RepeatPolicy repeatPolicy,
         boolean servedWhileStarting,
         Handler handler) {
     /** The attribute of a {@link Context} that holds its JSON response before encoding. */
@@ -30,17 +32,17 @@ record Route(
 
     /** A GET that anyone may send at any time. */
     static Route createPublic(String path, Handler handler) {
-        return new Route(HandlerType.GET, path, Set.of(), null, null, true, handler);
+        return new Route(HandlerType.GET, path, Set.of(), null, null, null, true, handler);
     }
 
     /** A POST that anyone may send at any time. It must change nothing. */
     static Route createPublicPost(String path, Handler handler) {
-        return new Route(HandlerType.POST, path, Set.of(), null, null, true, handler);
+        return new Route(HandlerType.POST, path, Set.of(), null, null, null, true, handler);
     }
 
     /** A GET that writes its own response. */
     static Route createRawGet(String path, Role role, Handler handler, String... queryParameters) {
-        return new Route(HandlerType.GET, path, Set.of(queryParameters), role, null, false, handler);
+        return new Route(HandlerType.GET, path, Set.of(queryParameters), role, null, null, false, handler);
     }
 
     static Route createGet(String path, Function<ApiCall, Object> operation, String... queryParameters) {
@@ -50,24 +52,29 @@ record Route(
     /** A POST that only reads. It is not audited, so {@code AccessControlTest} lists each one. */
     static Route createQuery(String path, Role role, Function<ApiCall, Object> operation, String... queryParameters) {
         return new Route(
-                HandlerType.POST, path, Set.of(queryParameters), role, null, false, respondWithJson(operation));
+                HandlerType.POST, path, Set.of(queryParameters), role, null, null, false, respondWithJson(operation));
     }
 
     /** A POST that changes something. It needs an operator's token, and is audited unless it is a dry run. */
     static Route createChange(
-            String path, String auditAction, Function<ApiCall, Object> operation, String... queryParameters) {
+            String path,
+            String auditAction,
+            RepeatPolicy repeatPolicy,
+            Function<ApiCall, Object> operation,
+            String... queryParameters) {
         return new Route(
                 HandlerType.POST,
                 path,
                 Set.of(queryParameters),
                 Role.OPERATOR,
                 auditAction,
+                repeatPolicy,
                 false,
                 respondWithJson(operation));
     }
 
     Route allowWhileStarting() {
-        return new Route(method, path, queryParameters, role, auditAction, true, handler);
+        return new Route(method, path, queryParameters, role, auditAction, repeatPolicy, true, handler);
     }
 
     void checkQuery(Context context) {
@@ -81,11 +88,13 @@ record Route(
 
     private static Handler respondWithJson(Function<ApiCall, Object> operation) {
         return context -> {
-            Object response = operation.apply(new ApiCall(context));
+            var call = new ApiCall(context);
+            Object response = operation.apply(call);
             context.attribute(RESPONSE_ATTRIBUTE, response);
             byte[] json = DependencyRedaction.selectMapper().writeValueAsBytes(response);
             // The attribute keeps the records, which take about as much again.
             RequestMemory.reserveOutput(2L * json.length);
+            call.recordResponse(json);
             context.contentType(ContentType.APPLICATION_JSON).result(json);
         };
     }

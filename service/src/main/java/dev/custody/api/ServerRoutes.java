@@ -29,7 +29,12 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
         return List.of(
                 Route.createGet("/v1/servers", this::listServers, "group"),
                 Route.createQuery("/v1/groups/{name}/servers/{server}/logs", Role.OPERATOR, this::readLogs),
-                Route.createChange("/v1/groups/{name}/servers/{server}", "change_server", this::changeServer, DRY_RUN));
+                Route.createChange(
+                        "/v1/groups/{name}/servers/{server}",
+                        "change_server",
+                        RepeatPolicy.RERUN_AT_PINNED_VERSION,
+                        this::changeServer,
+                        DRY_RUN));
     }
 
     private ServerList listServers(ApiCall call) {
@@ -54,13 +59,14 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
 
     private ServerChangeView changeServer(ApiCall call) {
         boolean dryRun = call.getFlag(DRY_RUN);
+        call.setRequestSubject(() -> describeSubject(call));
         // A delayed request must not move a server to a node that has been drained since.
         call.checkNotSuperseded(ChangeScope.REGION);
         ServerChangeRequest request = readRequest(call);
         checkFeatureLevel(request);
         String groupName = findGroupName(call);
         String serverName = getServerName(call);
-        long readLogIndex = readServers(groupName).logIndex();
+        long readLogIndex = call.pinVersion(() -> readServers(groupName).logIndex());
         call.beginChange(ChangeScope.createForServer(groupName));
         var change = new GroupRequest.ChangeServer(
                 serverName,
@@ -81,6 +87,14 @@ record ServerRoutes(Region region, GroupFinder finder, GroupCalls calls) {
                 .findFirst()
                 .orElseThrow(() -> ApiException.createUnavailable(groupName));
         return new ServerChangeView(dryRun, server);
+    }
+
+    /** One request ID may declare a handover and end it, and a drain uses its ID for every server that it moves. */
+    private static String describeSubject(ApiCall call) {
+        ServerAction action = readRequest(call).action();
+        boolean endsHandover = action == ServerAction.COMPLETE_HANDOVER || action == ServerAction.CANCEL_HANDOVER;
+        return "server %s/%s %s"
+                .formatted(call.getPathParameter("name"), getServerName(call), endsHandover ? action : "move");
     }
 
     /** A viewer is refused, because a server's output can reveal its data. */

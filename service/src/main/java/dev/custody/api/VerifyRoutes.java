@@ -35,7 +35,12 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
                         "/v1/groups/{name}/digest",
                         Role.OPERATOR,
                         call -> digestRange(findPlacement(call), call.readBody(DigestRequest.class))),
-                Route.createChange("/v1/groups/{name}/rebuild", "rebuild_replicas", this::rebuildReplicas, DRY_RUN));
+                Route.createChange(
+                        "/v1/groups/{name}/rebuild",
+                        "rebuild_replicas",
+                        RepeatPolicy.REPLAY_RESPONSE,
+                        this::rebuildReplicas,
+                        DRY_RUN));
     }
 
     private Placement findPlacement(ApiCall call) {
@@ -106,7 +111,7 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
         }
         call.beginChange(ChangeScope.REGION);
         var request =
-                new GroupRequest.RebuildReplicas(nodeNames.stream().distinct().toList(), dryRun);
+                new GroupRequest.RebuildReplicas(nodeNames.stream().distinct().toList(), dryRun, call.getRequestId());
         GroupReply.RebuildSources reply = calls.callGroup(groupName, request, GroupCalls.COMMAND_TIMEOUT);
         if (reply.lacksSpace()) {
             throw new ApiException(

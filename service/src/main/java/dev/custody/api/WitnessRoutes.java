@@ -29,12 +29,19 @@ record WitnessRoutes(Region region, GroupCalls calls, NodeMonitor monitor) {
                 Route.createChange(
                         "/v1/witness",
                         "change_witness",
+                        RepeatPolicy.RERUN_IF_LATEST,
                         call -> changeWitness(call.readBody(WitnessChange.class), call),
                         DRY_RUN),
-                Route.createChange("/v1/witness/reset", "reset_witness", this::resetWitness, DRY_RUN));
+                Route.createChange(
+                        "/v1/witness/reset",
+                        "reset_witness",
+                        RepeatPolicy.REPLAY_RESPONSE,
+                        this::resetWitness,
+                        DRY_RUN));
     }
 
     private WitnessStatus changeWitness(WitnessChange change, ApiCall call) {
+        call.setRequestSubject(() -> RegionRoutes.PAIRING_SUBJECT);
         if (change.address() != null && !Addresses.isValidAddress(change.address())) {
             throw ApiException.createInvalidRequest(
                     "address: \"%s\" is invalid, expected HOST:PORT".formatted(change.address()));

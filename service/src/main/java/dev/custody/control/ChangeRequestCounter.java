@@ -13,6 +13,15 @@ public interface ChangeRequestCounter {
     /** Stores {@code table} if the stored count is one below its own, and returns whether it did. */
     boolean tryStoreTable(ChangeTable table);
 
+    /** Like {@link #tryStoreTable(ChangeTable)} and {@link #tryStoreBucket}, in one transaction. */
+    boolean tryStoreTable(ChangeTable table, RequestBucket bucket);
+
+    /** The result has every write that was committed before this call. */
+    RequestBucket readBucket(int index);
+
+    /** Stores {@code bucket} if the stored one still has its version, and returns whether it did. */
+    boolean tryStoreBucket(RequestBucket bucket);
+
     /** Returns whether the count is still {@code expectedCount}, as of a moment during this call. */
     boolean hasCount(int expectedCount);
 }

@@ -46,6 +46,9 @@ public interface Maintenance {
     /** Suspends the repair delay of a node for {@code duration} from now. Zero ends its maintenance. */
     NodeChange setMaintenance(String nodeName, Duration duration, boolean dryRun);
 
+    /** Returns a number that every {@link #stopRegion} changes. */
+    long readStopOrderVersion();
+
     /** Makes every running node exit, without a change of any in-sync set. */
     void stopRegion();
 

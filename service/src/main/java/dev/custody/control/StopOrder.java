@@ -26,9 +26,14 @@ final class StopOrder {
                 : curator.transactionOp().create().forPath(path);
     }
 
+    /** Returns -1 before the first order. */
+    static int getVersion(ZnodeCache<Integer> cache) {
+        return cache.getValues().getOrDefault(NAME, -1);
+    }
+
     /** Runs {@code listener}, which must not block, at the first order after this call. */
     void followCache(ZnodeCache<Integer> cache, Supplier<Duration> cacheAge, Runnable listener) {
-        seenVersion = cache.getValues().getOrDefault(NAME, -1);
+        seenVersion = getVersion(cache);
         cache.addListener((_, version) -> {
             int previousVersion = seenVersion;
             // A region recovery can lower the version.

@@ -6,10 +6,11 @@ import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the count as the version of one znode, whose data is the rest of the {@link ChangeTable}. */
+/** Keeps the count as the version of one znode, whose data is the rest of the {@link ChangeTable}, and whose children are the {@link RequestBucket}s. */
 public record ZooKeeperChangeRequestCounter(CuratorFramework curator) implements ChangeRequestCounter {
     private static final String PATH = "/changes";
 
@@ -28,6 +29,48 @@ public record ZooKeeperChangeRequestCounter(CuratorFramework curator) implements
     public boolean tryStoreTable(ChangeTable table) {
         return StoreClient.tryWrite(
                 () -> curator.setData().withVersion(table.getCount() - 1).forPath(PATH, table.encodeCells()));
+    }
+
+    @Override
+    public boolean tryStoreTable(ChangeTable table, RequestBucket bucket) {
+        return StoreClient.tryWrite(() -> curator.transaction()
+                .forOperations(
+                        curator.transactionOp()
+                                .setData()
+                                .withVersion(table.getCount() - 1)
+                                .forPath(PATH, table.encodeCells()),
+                        planBucketWrite(bucket)));
+    }
+
+    @Override
+    public RequestBucket readBucket(int index) {
+        QuorumBarrier.awaitCommittedWrites(curator);
+        return StoreClient.callStore(() -> {
+            try {
+                Stat stat = new Stat();
+                byte[] content = curator.getData().storingStatIn(stat).forPath(PATH + "/" + index);
+                return new RequestBucket(
+                        index, stat.getVersion(), Znodes.CBOR.decode(content, RequestBucket.Content.class));
+            } catch (KeeperException.NoNodeException _) {
+                return RequestBucket.createEmpty(index);
+            }
+        });
+    }
+
+    @Override
+    public boolean tryStoreBucket(RequestBucket bucket) {
+        return StoreClient.tryWrite(() -> curator.transaction().forOperations(planBucketWrite(bucket)));
+    }
+
+    private CuratorOp planBucketWrite(RequestBucket bucket) throws Exception {
+        String path = PATH + "/" + bucket.index();
+        byte[] content = Znodes.CBOR.encode(bucket.content());
+        return bucket.version() == RequestBucket.ABSENT_VERSION
+                ? curator.transactionOp().create().forPath(path, content)
+                : curator.transactionOp()
+                        .setData()
+                        .withVersion(bucket.version())
+                        .forPath(path, content);
     }
 
     /** A transaction passes through the leader, whereas a read could be outdated. */

@@ -121,6 +121,12 @@ record ZooKeeperMaintenance(
     }
 
     @Override
+    public long readStopOrderVersion() {
+        synchronizeMembership();
+        return StopOrder.getVersion(caches.stopOrders());
+    }
+
+    @Override
     public void stopRegion() {
         int version;
         do {

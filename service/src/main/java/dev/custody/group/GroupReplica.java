@@ -85,7 +85,7 @@ final class GroupReplica implements StateMachine {
                 shard.branchBudget().recordResyncChunk();
             }
         }
-        if (command instanceof GroupCommand.RebuildReplicas(List<String> nodeNames)) {
+        if (command instanceof GroupCommand.RebuildReplicas(List<String> nodeNames, var _)) {
             applyRebuild(nodeNames, entry.index());
         }
         notifyFailpoints(command);

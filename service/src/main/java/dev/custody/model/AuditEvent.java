@@ -33,6 +33,9 @@ public record AuditEvent(
 
     public static final String DONE = "done";
 
+    /** An earlier attempt has carried out the request, and this one has changed nothing. */
+    public static final String REPEATED = "repeated";
+
     private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Cs}\\p{Zl}\\p{Zp}]");
 
     public AuditEvent withOutcome(String newOutcome) {

@@ -6,7 +6,8 @@ info:
     Every node serves this API for its own region. A request body is at most 32 MiB. Unknown keys and query parameters
     are refused. Only a request that failed with status 500 or 503 may have taken effect, and it is safe to send again.
     Changes and reads of disk content need an operator's token. A change without a request_id can carry one in the
-    header X-Request-Id, for the audit trail. A change that has the header X-Change-Count fails with superseded
+    header X-Request-Id, and then acts once: its repeat has no further effect, or fails with request_id_conflict. A response
+    that repeats an earlier attempt's result has the header X-Request-Repeated. A change that has the header X-Change-Count fails with superseded
     if a related one has begun since that count was read; a client that may abandon a request needs it. A node without a ZooKeeper quorum answers from its cache of nodes and
     placements, and gives that cache's age in the response header X-Cache-Age-Seconds.
 security:
@@ -783,7 +784,7 @@ components:
         action: {type: string}
         request_id: {type: string}
         group: {type: [string, 'null'], description: Null for an API request}
-        outcome: {type: string, description: 'accepted, started, done, refused, failed, interrupted, or an error code'}
+        outcome: {type: string, description: 'accepted, started, done, repeated, refused, failed, interrupted, or an error code'}
         detail: {type: string}
     AuditPage:
       type: object

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.Json;
+import dev.custody.control.Maintenance;
 import dev.custody.control.jobs.InMemoryJobStore;
 import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.security.AccessTokens;
@@ -57,28 +58,33 @@ final class ApiFixture implements AutoCloseable {
 
     RegionAttachments attachments = RegionAttachments.NONE;
     final FakeMonitor monitor = new FakeMonitor();
-    final ApiServer server = ApiServer.start(
-            new ApiServer.Settings(
-                    "north-1",
-                    "127.0.0.1",
-                    0,
-                    new AccessTokens(() -> TOKENS),
-                    null,
-                    REQUEST_MEMORY_BYTES,
-                    Duration.ofDays(90)),
-            region,
-            new CheckOnlyMaintenance(() -> null),
-            region,
-            _ -> CompletableFuture.completedFuture(this.attachments),
-            jobStore,
-            auditTrail,
-            changeCounter,
-            monitor);
+    final ApiServer server;
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     String authorization = "Bearer " + TOKEN;
 
     ApiFixture() {
+        this(new CheckOnlyMaintenance(() -> null));
+    }
+
+    ApiFixture(Maintenance maintenance) {
+        server = ApiServer.start(
+                new ApiServer.Settings(
+                        "north-1",
+                        "127.0.0.1",
+                        0,
+                        new AccessTokens(() -> TOKENS),
+                        null,
+                        REQUEST_MEMORY_BYTES,
+                        Duration.ofDays(90)),
+                region,
+                maintenance,
+                region,
+                _ -> CompletableFuture.completedFuture(this.attachments),
+                jobStore,
+                auditTrail,
+                changeCounter,
+                monitor);
         jobStore.isCurrentChangeCount = changeCounter::hasCount;
     }
 

@@ -26,6 +26,11 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
     }
 
     @Override
+    public long readStopOrderVersion() {
+        return -1;
+    }
+
+    @Override
     public void stopRegion() {
         throw runCheck();
     }

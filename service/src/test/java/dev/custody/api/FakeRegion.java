@@ -47,6 +47,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -97,6 +98,9 @@ final class FakeRegion implements Region, GroupClient {
     volatile UUID replacementId;
     volatile boolean isLinkUp;
     volatile Integer pairingChangeCount;
+
+    /** Counts the writes of the pairing and of the witness. */
+    final AtomicInteger settingsWriteCount = new AtomicInteger();
 
     Group getGroup(String name) {
         return groups.get(Names.deriveGroupId(name));
@@ -178,7 +182,13 @@ final class FakeRegion implements Region, GroupClient {
             case GroupRequest.GetDetail detail -> createDetail(group, detail.afterBackupId());
             case GroupRequest.ListServers _ ->
                 new GroupReply.Servers(
-                        List.of(new ServerStatus(group.spec.name(), "db", null, null, null, null, false)), 0);
+                        List.of(new ServerStatus(group.spec.name(), "db", null, null, null, null, false)),
+                        changes.size());
+            case GroupRequest.ChangeServer change -> changeServer(change);
+            case GroupRequest.RebuildReplicas rebuild -> {
+                changes.add(rebuild);
+                yield new GroupReply.RebuildSources(List.of("north-3"), false);
+            }
             case GroupRequest.FindTimeline find ->
                 new GroupReply.Timeline(RecoveryTimeline.createForActivation(find.requestId(), 1, List.of(), null, 0));
             case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
@@ -219,6 +229,19 @@ final class FakeRegion implements Region, GroupClient {
             case GroupRequest.ReadAllocated read -> group.readAllocated.apply(read.offset());
             default -> throw new AssertionError("unexpected " + request);
         };
+    }
+
+    /** An entry's log index is its position in {@link #changes}. Like a primary, this knows only the latest request's ID. */
+    private GroupReply changeServer(GroupRequest.ChangeServer request) {
+        if (changes.getLast() instanceof GroupRequest.ChangeServer latest) {
+            if (latest.requestId().equals(request.requestId())) {
+                return new GroupReply.ServerChanged(null);
+            } else if (changes.size() > request.readLogIndex()) {
+                return new GroupReply.ServerChanged("the server has changed meanwhile; use a new request ID");
+            }
+        }
+        changes.add(request);
+        return new GroupReply.ServerChanged(null);
     }
 
     private GroupReply applySpec(Group group, GroupRequest.ApplySpec apply) {
@@ -370,8 +393,9 @@ final class FakeRegion implements Region, GroupClient {
         if (pair != null && !pair.peerRegion().equals(peer.name())) {
             throw RegionException.createRefusal("already paired");
         }
-        peerIdentity = peer;
         pairingChangeCount = checkChange.get();
+        peerIdentity = peer;
+        settingsWriteCount.incrementAndGet();
         pair = new RegionPair(getName(), peer.name(), issuesOddEpochs);
         return pair;
     }
@@ -385,6 +409,7 @@ final class FakeRegion implements Region, GroupClient {
     public void updateWitness(UnaryOperator<RegionWitness> update, Supplier<Integer> checkChange) {
         var _ = checkChange.get();
         witness = update.apply(witness);
+        settingsWriteCount.incrementAndGet();
     }
 
     @Override

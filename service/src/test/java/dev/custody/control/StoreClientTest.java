@@ -55,6 +55,26 @@ class StoreClientTest {
     }
 
     @Test
+    void storesCountAndRequestRecordTogetherOrNeither() {
+        var record = new RequestRecord(5, 6, 1, 7L, "{}");
+        RequestBucket bucket = counter.readBucket(5).putRecord(record);
+        ChangeTable table = counter.readTable().recordChange(ChangeScope.REGION);
+        assertThat(counter.tryStoreTable(table, bucket)).isTrue();
+        assertThat(counter.readBucket(5).findRecord(5)).isEqualTo(record);
+
+        assertThat(counter.tryStoreTable(table.recordChange(ChangeScope.REGION), bucket.removeRecord(5)))
+                .isFalse();
+        assertThat(counter.tryStoreTable(table, counter.readBucket(5).removeRecord(5)))
+                .isFalse();
+        assertThat(counter.hasCount(table.getCount())).isTrue();
+        assertThat(counter.readBucket(5).findRecord(5)).isEqualTo(record);
+
+        assertThat(counter.tryStoreBucket(counter.readBucket(5).removeRecord(5)))
+                .isTrue();
+        assertThat(counter.readBucket(5).findRecord(5)).isNull();
+    }
+
+    @Test
     void writesNothingAfterLaterRequestHasBegun() throws Exception {
         int count = counter.readTable().getCount();
         assertThat(counter.tryWrite(

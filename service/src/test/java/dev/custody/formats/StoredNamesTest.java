@@ -38,6 +38,7 @@ final class StoredNamesTest {
             Map.entry("region_state", "control.Znodes$RegionState"),
             Map.entry("region_witness", "witness.RegionWitness"),
             Map.entry("replica_state", "replication.LocalCopy$DurableState"),
+            Map.entry("request_bucket", "control.RequestBucket$Content"),
             Map.entry("staged_copy", "storage.engine.StagedCopy"),
             Map.entry("storage_report", "control.StorageReport"),
             Map.entry("usage_history", "control.UsageHistory"),

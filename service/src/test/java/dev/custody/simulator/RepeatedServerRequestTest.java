@@ -6,14 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus.Phase;
+import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.ServerAction;
 import dev.custody.model.ServerSpec;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A request is repeated with its ID after a later one has changed the server. */
+/** A request is repeated with its ID after a later one has changed the server. The API gives it the log index of its first attempt. */
 final class RepeatedServerRequestTest {
     private final PairFixture pair = new PairFixture();
     private final Site north = pair.north;
@@ -21,22 +22,18 @@ final class RepeatedServerRequestTest {
     private final List<SimulatedNode> nodes = north.region().listNodes();
 
     @Test
-    @ExpectedToFail(value = "the end of a handover records no request ID", withExceptions = AssertionError.class)
     void repeatedCompletionDoesNotEndNextHandover() {
         declareHandover(nodes.get(1));
         GroupRequest.ChangeServer completion = migrations.createRequest(ServerAction.COMPLETE_HANDOVER, null);
         migrations.sendRequest(completion);
         declareHandover(nodes.get(2));
 
-        repeatRequest(completion);
+        assertThat(migrations.sendRequest(completion)).contains("use a new request ID");
 
         assertThat(migrations.readServer().handover().phase()).isEqualTo(Phase.PENDING);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the request ID of the server's latest move is kept",
-            withExceptions = AssertionError.class)
     void repeatedRestartDoesNotUndoLaterMove() {
         SimulatedHost.installHosts(north, GROUP_NAME);
         pair.restartRegion(north, _ -> {});
@@ -51,30 +48,28 @@ final class RepeatedServerRequestTest {
         migrations.changeServer(ServerAction.RESTART, nodes.get(2).getName());
         migrations.awaitRunningServer();
 
-        repeatRequest(firstMove);
+        assertThat(migrations.sendRequest(firstMove)).contains("use a new request ID");
 
         assertThat(migrations.awaitRunningServer().host())
                 .isEqualTo(nodes.get(2).getName());
+    }
+
+    @Test
+    void repeatedDeclarationDoesNotActAtLaterEpoch() {
+        GroupRequest.ChangeServer declaration = migrations.createRequest(
+                ServerAction.DECLARE_HANDOVER, nodes.get(1).getName());
+        assertThat(migrations.sendRequest(declaration)).isNull();
+        BackupFixture.awaitResult(north, BackupFixture.startJob(north, JobAction.RELEASE, JobTarget.NONE));
+        BackupFixture.awaitResult(north, BackupFixture.startJob(north, JobAction.TAKEOVER, JobTarget.NONE));
+
+        assertThat(migrations.sendRequest(declaration)).contains("use a new request ID");
+
+        assertThat(migrations.readServer().handover()).isNull();
     }
 
     private void declareHandover(SimulatedNode target) {
         assertThat(migrations.changeServer(ServerAction.DECLARE_HANDOVER, target.getName()))
                 .isNull();
         assertThat(new GuestConnections(north, target, "").isConnected()).isTrue();
-    }
-
-    /** The API reads the log index anew for each call. */
-    private void repeatRequest(GroupRequest.ChangeServer request) {
-        long logIndex =
-                north.awaitReply(GROUP_NAME, new GroupRequest.ListServers()).logIndex();
-        migrations.sendRequest(new GroupRequest.ChangeServer(
-                request.serverName(),
-                request.action(),
-                request.nodeName(),
-                request.requestId(),
-                logIndex,
-                false,
-                null,
-                false));
     }
 }

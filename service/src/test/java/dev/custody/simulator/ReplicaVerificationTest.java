@@ -56,6 +56,21 @@ final class ReplicaVerificationTest {
     }
 
     @Test
+    void repeatedRebuildLogsNothing() {
+        PairFixture pair = new PairFixture();
+        var request = new GroupRequest.RebuildReplicas(
+                List.of(pair.listFollowers(pair.north).getLast().getName()), false, "rebuild-1");
+        pair.north.awaitReply(GROUP_NAME, request);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        pair.north.awaitFullReplication();
+        long logIndex = pair.north.awaitDetail(GROUP_NAME).logIndex();
+
+        assertThat(pair.north.awaitReply(GROUP_NAME, request).sourceNodes()).hasSize(2);
+
+        assertThat(pair.north.awaitDetail(GROUP_NAME).logIndex()).isEqualTo(logIndex);
+    }
+
+    @Test
     void rebuildsReplicaThatWasDownAndIsBeyondTheRetainedLog() {
         PairFixture pair = new PairFixture(1, 2 * DATA_BYTES);
         pair.writeBytes(pair.north, DATA_BYTES);

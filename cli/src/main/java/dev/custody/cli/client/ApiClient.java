@@ -111,6 +111,11 @@ public final class ApiClient {
         return endpoints.findStaleCacheWarning();
     }
 
+    /** Returns whether the region has answered a change with the result of an earlier attempt. */
+    public boolean hasAnsweredRepeat() {
+        return endpoints.hasAnsweredRepeat();
+    }
+
     /** Accepts a peer that is not paired with this region, for the command that repairs the pairing. */
     public void skipPairingCheck() {
         pairingCheck.disableCheck();

@@ -129,6 +129,10 @@ final class EndpointPool {
                         .formatted(regionName, ageSeconds);
     }
 
+    boolean hasAnsweredRepeat() {
+        return endpoints.stream().anyMatch(NodeEndpoint::hasAnsweredRepeat);
+    }
+
     void acceptEarlierReleases() {
         acceptsEarlierReleases = true;
     }

@@ -207,7 +207,8 @@ public final class GroupApplier {
         try {
             return request.get();
         } catch (ApiException exception) {
-            if (exception.getCode() != ApiError.Code.REFUSED) {
+            if (exception.getCode() != ApiError.Code.REFUSED
+                    && exception.getCode() != ApiError.Code.REQUEST_ID_CONFLICT) {
                 throw exception;
             }
             return createResult.apply(String.valueOf(exception.getMessage()));

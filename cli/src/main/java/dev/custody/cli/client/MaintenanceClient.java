@@ -31,6 +31,9 @@ public final class MaintenanceClient {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration STOP_TIMEOUT = Duration.ofMinutes(1);
 
+    /** Nodes exit 5 s after the order. */
+    private static final Duration REPEATED_STOP_TIMEOUT = Duration.ofSeconds(15);
+
     private final ApiClient region;
     private final Deadline deadline;
     private final OutageRetrier retrier;
@@ -168,17 +171,20 @@ public final class MaintenanceClient {
         return retrier.retryRequest(() -> region.sendChange(path, Map.of(), RegionStopView.class, dryRun));
     }
 
-    /** Waits until none of the configured endpoints responds. */
-    public void awaitStop() {
-        Deadline stopDeadline = deadline.limitTo(STOP_TIMEOUT);
+    /** Waits until none of the configured endpoints responds. Returns false if nodes run although an earlier attempt gave the order. */
+    public boolean awaitStop() {
+        Deadline stopDeadline = deadline.limitTo(region.hasAnsweredRepeat() ? REPEATED_STOP_TIMEOUT : STOP_TIMEOUT);
         while (region.hasLiveNode()) {
-            if (stopDeadline.hasExpired()) {
+            if (stopDeadline.hasExpired() && region.hasAnsweredRepeat()) {
+                return false;
+            } else if (stopDeadline.hasExpired()) {
                 throw new IncompleteException(
                         "timeout: a node of region %s still responds; it has missed the order or was restarted, so stop it on its machine"
                                 .formatted(region.getRegionName()));
             }
             stopDeadline.sleepFor(POLL_INTERVAL);
         }
+        return true;
     }
 
     /** Waits until a node is ready and names a live controller, which takes a quorum. */

@@ -8,6 +8,7 @@ import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.RegionView;
+import dev.custody.api.model.RequestHeaders;
 import dev.custody.api.model.SparseStreamWriter;
 import dev.custody.model.Units;
 import java.io.IOException;
@@ -49,6 +50,7 @@ final class NodeEndpoint {
     private final RegionAccess access;
     private volatile @Nullable String certificateProblem;
     private volatile @Nullable String cacheAgeSeconds;
+    private volatile boolean hasAnsweredRepeat;
 
     NodeEndpoint(URI url, RegionAccess access) {
         this.url = url;
@@ -65,6 +67,10 @@ final class NodeEndpoint {
     @Nullable
     String findCacheAgeSeconds() {
         return cacheAgeSeconds;
+    }
+
+    boolean hasAnsweredRepeat() {
+        return hasAnsweredRepeat;
     }
 
     boolean usesSingleSignOn() {
@@ -130,7 +136,7 @@ final class NodeEndpoint {
                     "Authorization", "Bearer " + access.tokens().getToken(this));
         }
         if (access.requestId() != null) {
-            connection.setRequestProperty("X-Request-Id", access.requestId());
+            connection.setRequestProperty(RequestHeaders.REQUEST_ID, access.requestId());
         }
         connection.setRequestProperty("Accept", "*/*");
         headers.forEach(connection::setRequestProperty);
@@ -145,6 +151,9 @@ final class NodeEndpoint {
         int statusCode = connection.getResponseCode();
         if (!path.equals(READY_PATH)) {
             cacheAgeSeconds = connection.getHeaderField(EnsembleHealth.CACHE_AGE_HEADER);
+        }
+        if (connection.getHeaderField(RequestHeaders.REPEATED) != null) {
+            hasAnsweredRepeat = true;
         }
         if (statusCode / 100 != 2) {
             throw readError(connection);

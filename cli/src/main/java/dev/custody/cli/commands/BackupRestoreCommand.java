@@ -72,6 +72,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
                     options.force,
                     options.createTarget().withBackup(backupId));
             ApiClient holder = chooseRegion(candidates, () -> findBestHolder(candidates));
+            options.checkNotRunInPeer(cluster, candidates, holder, changeOptions);
             options.checkNameFreeInPeer(cluster, holder, order.requestId());
             return runRestore(holder, order);
         }
@@ -88,6 +89,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
         RestoreSide side = RestoreSide.chooseSide(candidates, getGroupName());
         ApiClient region =
                 side.regionName() == null ? findBestHolder(candidates) : cluster.getRegion(side.regionName());
+        options.checkNotRunInPeer(cluster, candidates, region, changeOptions);
         Optional<BackupView> localCopy = region.findBackup(backupId);
         if (candidates.listRegions().size() > 1) {
             localCopy.ifPresent(copy -> checkNoBetterCopy(cluster, copy));

@@ -80,6 +80,11 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                     .map(regionName -> cluster.getRegion(regionName).findStaleCacheWarning())
                     .filter(Objects::nonNull)
                     .forEach(output::printWarning);
+            cluster.listRegionNames().stream()
+                    .filter(regionName -> cluster.getRegion(regionName).hasAnsweredRepeat())
+                    .forEach(regionName -> output.printWarning(
+                            "region %s had already carried out request %s, and has not acted again; the result is that of the first attempt"
+                                    .formatted(regionName, requestId)));
         }
         return recordedExitCode.get();
     }

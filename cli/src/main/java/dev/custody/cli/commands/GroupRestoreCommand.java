@@ -67,6 +67,7 @@ final class GroupRestoreCommand extends RoleJobCommand {
         JobRunner.Order order = createOrder(JobAction.RESTORE_AS_GROUP, groups, options.force, target);
         return reportErrors(candidates.listRegions(), order, () -> {
             ApiClient holder = chooseHolder(candidates, order);
+            options.checkNotRunInPeer(cluster, candidates, holder, changeOptions);
             options.checkNameFreeInPeer(cluster, holder, order.requestId());
             return runAndReport(List.of(holder), order, getDeadline(), FollowUp.NONE);
         });

@@ -8,7 +8,7 @@ import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MaintenanceClient;
 import picocli.CommandLine.Mixin;
 
-/** A command that changes a region's nodes or placements. It is safe to repeat, so it needs no request ID. */
+/** A command that changes a region's nodes or placements. The region recognizes a repeat by its request ID. */
 abstract class MaintenanceCommand extends ClusterCommand {
     @Mixin
     ChangeOptions changeOptions;

@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import dev.custody.api.model.RegionStopView;
+import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ClusterClient;
@@ -30,8 +31,10 @@ final class RegionStopCommand extends MaintenanceCommand {
         }
         confirmChange(plan.message(), "Stop region %s?".formatted(regionName));
         RegionStopView result = client.stopRegion(force, false);
-        if (!changeOptions.noWait) {
-            client.awaitStop();
+        if (!changeOptions.noWait && !client.awaitStop()) {
+            throw new CommandException(
+                    "request %s has already ordered region %s to stop, and its running nodes were started since or missed that order; to stop them, use a new request ID"
+                            .formatted(changeOptions.getRequestId(), regionName));
         }
         output.printResult(
                 result,

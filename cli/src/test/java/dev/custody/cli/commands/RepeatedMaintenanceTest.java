@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node can recognize a repeated order only by its request ID, or by an outdated change count. */
 @Timeout(120)
@@ -29,9 +28,6 @@ class RepeatedMaintenanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the order has no request ID, so the group rebuilds the replica again",
-            withExceptions = AssertionError.class)
     void repeatedRebuildActsOnce() {
         String path = "/v1/groups/orders/rebuild";
         cluster.north.setHandler(
@@ -49,9 +45,6 @@ class RepeatedMaintenanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the retry has a new change count and no request ID, so it stops the restarted region",
-            withExceptions = AssertionError.class)
     void regionStopWithLostResponseActsOnce() {
         String path = "/v1/region/stop";
         cluster.north.setHandler(

@@ -53,9 +53,6 @@ class RestoreConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a silent region counts as one without the job, and the other region has no record of the request",
-            withExceptions = AssertionError.class)
     void repeatedRestoreInPlaceDoesNotActAfterTakeover() {
         String commandLine = "backup restore %s --in-place --yes --request-id %s".formatted(BACKUP_ID, REQUEST_ID);
         cluster.runCommand(commandLine);
@@ -68,9 +65,6 @@ class RestoreConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a silent region counts as one without the job and without the new group",
-            withExceptions = AssertionError.class)
     void repeatedRestoreAsGroupCreatesNoSecondGroup() {
         String commandLine = "backup restore %s --as-group copy --request-id %s".formatted(BACKUP_ID, REQUEST_ID);
         cluster.setGroups(List.of(), List.of());

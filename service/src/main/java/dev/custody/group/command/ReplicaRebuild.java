@@ -4,6 +4,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.GroupCommand;
+import dev.custody.model.FeatureLevels;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -20,14 +21,17 @@ public final class ReplicaRebuild {
                 .filter(name -> !request.nodeNames().contains(name))
                 .sorted()
                 .toList();
-        if (sourceNodes.size() == 1
+        boolean isRepeated = context.getProposed().getRequests().hasRebuilt(request.requestId());
+        if (!isRepeated
+                && sourceNodes.size() == 1
                 && context.getLog().listIntactNodes().size() > 1
                 && !context.getLog().hasSpaceForSecondCopy(sourceNodes.getFirst())) {
             respond.accept(new GroupReply.RebuildSources(List.of(), true));
             return;
         }
-        if (!sourceNodes.isEmpty() && !request.dryRun()) {
-            context.propose(new GroupCommand.RebuildReplicas(request.nodeNames()));
+        if (!sourceNodes.isEmpty() && !request.dryRun() && !isRepeated) {
+            context.propose(new GroupCommand.RebuildReplicas(
+                    request.nodeNames(), context.hasFeatureLevel(FeatureLevels.SECOND) ? request.requestId() : null));
             context.getLog().recordRebuildRequest(request.nodeNames());
         }
         context.publish(() -> respond.accept(new GroupReply.RebuildSources(sourceNodes, false)));

@@ -113,8 +113,13 @@ public record ServerChanges(PrimaryContext context, ServerControl servers, HeldM
         Handover latest = state.getHandovers().findHandover(server.name());
         boolean isRepeated = latest != null && latest.status().requestId().equals(request.requestId());
         if (latest != null && !isRepeated && latest.logIndex() > request.readLogIndex()) {
-            return "request %s has changed the server meanwhile"
-                    .formatted(latest.status().requestId());
+            return "request %s has changed the server meanwhile, and request %s never acts after a later one; to make the change now, use a new request ID"
+                    .formatted(latest.status().requestId(), request.requestId());
+        }
+        // A new epoch and the server's removal both delete its handover.
+        if (latest == null && state.hasSpecOrCustodyChangedAfter(request.readLogIndex())) {
+            return "the group's spec or custody has changed since request %s was first sent; to make the change now, use a new request ID"
+                    .formatted(request.requestId());
         }
         if (request.action() == ServerAction.COMPLETE_HANDOVER || request.action() == ServerAction.CANCEL_HANDOVER) {
             return latest == null ? "it has no handover" : endHandover(request, latest, attachments);

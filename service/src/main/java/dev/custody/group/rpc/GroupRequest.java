@@ -86,11 +86,16 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(5) @Nullable String replicaNode)
             implements GroupRequest<GroupReply.Digest> {}
 
-    /** Replaces the replicas on {@code nodeNames} with copies of another. A resent request may repeat the copies. */
+    /** Replaces the replicas on {@code nodeNames} with copies of another. A node of release 0.4.0 sends no {@code requestId}. */
     @Wire(161)
     record RebuildReplicas(
-            @Wire(1) List<String> nodeNames, @Wire(2) boolean dryRun)
-            implements GroupRequest<GroupReply.RebuildSources> {}
+            @Wire(1) List<String> nodeNames,
+            @Wire(2) boolean dryRun,
+            @Wire(3) @Nullable String requestId) implements GroupRequest<GroupReply.RebuildSources> {
+        public RebuildReplicas(List<String> nodeNames, boolean dryRun) {
+            this(nodeNames, dryRun, null);
+        }
+    }
 
     /**
      * Makes a new group active in this region, or changes the spec of an active one.

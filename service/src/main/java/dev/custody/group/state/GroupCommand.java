@@ -683,9 +683,11 @@ public sealed interface GroupCommand {
     @Stored("PinSnapshot")
     record PinSnapshot(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}
 
-    /** Each of these nodes that applies it marks its replica as damaged. It does not change the group's state. */
+    /** Each of these nodes that applies it marks its replica as damaged. {@code requestId} is null below feature level 2. */
     @Stored("RebuildReplicas")
-    record RebuildReplicas(@Stored("nodeNames") List<String> nodeNames) implements GroupCommand {}
+    record RebuildReplicas(
+            @Stored("nodeNames") List<String> nodeNames,
+            @Stored("requestId") @Nullable String requestId) implements GroupCommand {}
 
     @Stored("UnpinSnapshot")
     record UnpinSnapshot(@Stored("snapshotId") UUID snapshotId) implements GroupCommand {}

@@ -812,7 +812,7 @@ public final class GroupState {
             case GroupCommand.PinSnapshot(UUID snapshotId) ->
                 pinnedSnapshots.put(snapshotId, requireNonNull(chain.findSnapshot(snapshotId)));
             case GroupCommand.UnpinSnapshot(UUID snapshotId) -> pinnedSnapshots.remove(snapshotId);
-            case GroupCommand.RebuildReplicas _ -> {}
+            case GroupCommand.RebuildReplicas(var _, String requestId) -> requests.recordRebuild(requestId);
         }
     }
 

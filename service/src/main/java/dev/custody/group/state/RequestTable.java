@@ -1,6 +1,7 @@
 package dev.custody.group.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.rpc.GroupReply.HistoryEvent;
 import dev.custody.model.AbortedFailover;
@@ -25,6 +26,9 @@ public final class RequestTable {
     static final int MAX_ENTRY_COUNT = 256;
     static final int MAX_CUSTODY_CHANGE_COUNT = 1_000;
     private static final int TRIMMED_ENTRY_COUNT = 16;
+
+    /** Covers resends, and the repeat of a request whose outcome the API does not know. The API answers all others. */
+    private static final int MAX_REBUILD_COUNT = 8;
 
     /** Ends the message of a takeover that the peer's failover caused. It is stored, and is that entry's only mark. */
     public static final String PEER_FAILOVER_SUFFIX = " after a planned failover";
@@ -84,6 +88,25 @@ public final class RequestTable {
     /** The entries of this many first records may have been trimmed. */
     @Stored("trimmedRecordCount")
     private long trimmedRecordCount;
+
+    /** The latest rebuilds, which are no jobs. Null before the first one at feature level 2. */
+    @Stored("rebuildRequestIds")
+    private @Nullable List<String> rebuildRequestIds;
+
+    public boolean hasRebuilt(@Nullable String requestId) {
+        return requestId != null && rebuildRequestIds != null && rebuildRequestIds.contains(requestId);
+    }
+
+    void recordRebuild(@Nullable String requestId) {
+        if (requestId != null) {
+            List<String> requestIds = new ArrayList<>(requireNonNullElse(rebuildRequestIds, List.of()));
+            requestIds.add(requestId);
+            if (requestIds.size() > MAX_REBUILD_COUNT) {
+                requestIds.removeFirst();
+            }
+            rebuildRequestIds = requestIds;
+        }
+    }
 
     public long getRecordCount() {
         return recordCount;
