@@ -1,9 +1,9 @@
 # An import created its purged group again, empty, and reported success
 
-**Open.**
-
-- **Found by** a model tester, with the script `import_recreates_deleted_group_empty`, in 2 of 2 runs.
-- **Trigger.** Run `backup import` through a TCP proxy that delays its last request, the apply of the final spec. Meanwhile run `group delete NAME --purge`, which the manual gives for abandoning an import. Then release the request. Without a delay the window is short.
-- **Effect.** Exit code 0 and "imported backup". The group has the final spec without `incomplete-import`, and its disk is all zeroes. The import should fail. The same delay without the deletion gives a complete group.
-- **Cause** (read). `BackupImporter.importGroup` ends with an unconditional apply that has `active_region`, so it can create the group. It is tied neither to the epoch nor to the label.
-- **Test.** `BackupImportTest.failsWhenGroupIsPurgedBeforeFinalApply` is expected to fail. If the fix adds a precondition to the request, the test's fake region must check it.
+- **Found by** a model tester, with `import_recreates_deleted_group_empty`.
+- **Symptom.** `group delete --purge` fell between the last write and the apply of the final spec. The import exited with 0, and the disk was all zeroes.
+- **Cause.** That apply was unconditional, and had `active_region`.
+- **Fix.** It carries `expected_epochs`, so a deletion, a new group of that name, a stand-down or a restore refuses it. It also omits `active_region`, which protects against the purge on nodes of 0.4.0.
+- **Rejected.** Checking the label in the command just before the apply. A paused command or request reopens the window.
+- **Tests.** `BackupImportTest.failsWhenGroupIsPurgedBeforeFinalApply` (expected to fail before), `failsWhenDisksAreReplacedBeforeFinalApply` (seen to fail without the field), and `GroupRoutesTest.appliesOnlyAtTheExpectedEpoch`.
+- **Cost.** An operator's takeover in the importing region itself also raises the epoch, so that import must be repeated.

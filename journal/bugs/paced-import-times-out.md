@@ -1,7 +1,7 @@
-# A slow import is taken for a node's failure (open)
+# A slow import was taken for a node's failure
 
-Found by a model tester of 0.4.0, with `paced_import_times_out`. No fix has been attempted.
-
-**Cause,** according to the tester. A batch of 32 MiB has a fixed timeout of 30 s, even while it advances.
-
-**Test.** `PacedUploadTest`, expected to fail.
+- **Found by** a model tester of 0.4.0, with `paced_import_times_out`.
+- **Cause.** A batch of 32 MiB had a fixed timeout of 30 s, even while it advanced.
+- **Fix.** The import leaves a node only after 30 s without any reply, and only if the group neither paces nor holds its writes.
+- **Tests.** `PacedUploadTest.keepsConnectionWhileRepliesArrive` (expected to fail before) and `leavesSilentNodeUnlessWritesAreHeld`.
+- **Cost.** A frozen node is noticed after up to 60 s, or after the pacing ends.

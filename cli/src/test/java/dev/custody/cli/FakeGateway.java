@@ -2,6 +2,7 @@ package dev.custody.cli;
 
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeState;
+import dev.custody.model.Blocks;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -29,6 +30,11 @@ public final class FakeGateway implements AutoCloseable {
     private static final short CMD_WRITE = 1;
     private static final short CMD_DISC = 2;
     private static final short CMD_WRITE_ZEROES = 6;
+    private static final short CMD_BLOCK_STATUS = 7;
+    private static final int STRUCTURED_REPLY_MAGIC = 0x668e33ef;
+    private static final short REPLY_FLAG_DONE = 1;
+    private static final short REPLY_TYPE_BLOCK_STATUS = 5;
+    private static final int STATE_ZERO = 2;
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
@@ -104,6 +110,10 @@ public final class FakeGateway implements AutoCloseable {
             if (command == CMD_DISC) {
                 return;
             }
+            if (command == CMD_BLOCK_STATUS) {
+                writeBlockStatus(output, cookie, offset, length);
+                continue;
+            }
             if (command == CMD_WRITE) {
                 input.readFully(disk, offset, length);
             } else if (command == CMD_WRITE_ZEROES) {
@@ -114,6 +124,22 @@ public final class FakeGateway implements AutoCloseable {
             output.writeInt(0);
             output.writeLong(cookie);
         }
+    }
+
+    /** Describes the first block of the range. */
+    private void writeBlockStatus(DataOutputStream output, long cookie, int offset, int length) throws IOException {
+        int extentBytes = Math.min(length, Blocks.BLOCK_BYTES);
+        output.writeInt(STRUCTURED_REPLY_MAGIC);
+        output.writeShort(REPLY_FLAG_DONE);
+        output.writeShort(REPLY_TYPE_BLOCK_STATUS);
+        output.writeLong(cookie);
+        output.writeInt(3 * Integer.BYTES);
+        output.writeInt(0);
+        output.writeInt(extentBytes);
+        output.writeInt(
+                Arrays.equals(disk, offset, offset + extentBytes, new byte[extentBytes], 0, extentBytes)
+                        ? STATE_ZERO
+                        : 0);
     }
 
     private static void writeOptionReply(DataOutputStream output, int option, int replyType, int payloadBytes)

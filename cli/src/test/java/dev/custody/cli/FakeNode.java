@@ -41,6 +41,7 @@ public final class FakeNode implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private final HttpServer server;
     private volatile boolean frozen;
+    private volatile int featureLevel = 1;
 
     public FakeNode(String regionName) {
         try {
@@ -62,7 +63,7 @@ public final class FakeNode implements AutoCloseable {
                         null,
                         List.of(),
                         "0.4.0",
-                        1,
+                        featureLevel,
                         List.of(),
                         false,
                         null));
@@ -75,6 +76,10 @@ public final class FakeNode implements AutoCloseable {
 
     public URI getUrl() {
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    public void setFeatureLevel(int level) {
+        featureLevel = level;
     }
 
     public void setHandler(String path, Handler handler) {

@@ -85,6 +85,7 @@ final class GroupFileApplier {
         refuseIfRecoveryWaits(listRecoveringPlacements(placedNames));
         Map<String, GroupChange> changes = planChanges(groups, placedNames, details);
         groups.values().forEach(group -> checkRemovalsConfirmed(request, group.spec(), details, changes));
+        groups.keySet().forEach(name -> checkEpoch(name, request.findExpectedEpoch(name), details.get(name), changes));
         new DependencyCheck(region, calls)
                 .checkFile(
                         GroupFileValidator.createGraph(groups.values()),
@@ -232,6 +233,30 @@ final class GroupFileApplier {
                                 RefusalReason.INVALID_SPEC_CHANGE,
                                 "the file lacks disk %s of group %s, whose removal was not confirmed. Next: custody group show %2$s, then apply the file again"
                                         .formatted(name, spec.name()))));
+    }
+
+    /** The primary refuses the spec if {@code detail} is no longer current. */
+    private void checkEpoch(
+            String name,
+            @Nullable Long expectedEpoch,
+            GroupReply.@Nullable Detail detail,
+            Map<String, GroupChange> changes) {
+        if (expectedEpoch == null || requireNonNull(changes.get(name)).change() == Change.FAILED) {
+            return;
+        }
+        if (detail == null
+                || detail.status().deleted()
+                || detail.status().state() != CustodyState.ACTIVE
+                || detail.status().epoch() != expectedEpoch) {
+            changes.put(
+                    name,
+                    new GroupChange(
+                            name,
+                            Change.REFUSED,
+                            RefusalReason.EPOCH_CHANGED,
+                            "group %s is no longer active in %s at epoch %d, so its disks may have been replaced. Next: custody group show %1$s"
+                                    .formatted(name, region.getName(), expectedEpoch)));
+        }
     }
 
     private GroupChange planNewGroup(ValidGroup group) {

@@ -1149,6 +1149,10 @@ components:
           description: By group name, the only disks that remove_disks may remove. If absent, it removes any that the file omits
           type: object
           additionalProperties: {type: array, items: {type: string}}
+        expected_epochs:
+          description: By group name, the epoch at which the group must be active in this region. Otherwise it is refused with epoch_changed
+          type: object
+          additionalProperties: {type: integer}
     GroupFile.Group:
       type: object
       additionalProperties: false

@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.model.RefusalReason;
 import static dev.custody.api.ApiFixture.formatGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -145,6 +146,24 @@ class GroupRoutesTest {
         }
         assertThat(api.region.changes).isEmpty();
         assertThat(listChanges(api.post(path, body.formatted("{'orders': ['data']}"), ApplyResult.class)))
+                .containsExactly(Change.UPDATED);
+    }
+
+    @Test
+    void appliesOnlyAtTheExpectedEpoch() {
+        api.createGroups("orders");
+        api.region.changes.clear();
+        String body = "{'groups': [%s], 'expected_epochs': {'%s': %d}}";
+        String orders = formatGroup("orders", "north", "2GiB");
+
+        for (String refusedBody : List.of(
+                body.formatted(orders, "orders", 2), body.formatted(formatGroup("purged", "north", "1GiB"), "purged", 1))) {
+            assertThat(api.post("/v1/groups/apply", refusedBody, ApplyResult.class).results())
+                    .singleElement()
+                    .returns(RefusalReason.EPOCH_CHANGED, ApplyResult.GroupChange::reason);
+        }
+        assertThat(api.region.changes).isEmpty();
+        assertThat(listChanges(api.post("/v1/groups/apply", body.formatted(orders, "orders", 1), ApplyResult.class)))
                 .containsExactly(Change.UPDATED);
     }
 

@@ -101,9 +101,9 @@ public final class BackupExporter {
     }
 
     /**
-     * Returns whether {@code directory} has every file of an export of {@code backup} that lost no range. It reads no disk.
+     * Returns whether {@code directory} has every file of an export of {@code backup} that lost no range.
      *
-     * @throws IOException if a file has the wrong size
+     * @throws IOException if a file has the wrong size or digest
      */
     public static boolean hasIntactExport(BackupView backup, Path directory) throws IOException {
         Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
@@ -124,6 +124,15 @@ public final class BackupExporter {
                 throw new IOException("%s has size_bytes=%d, expected %d; remove %s and repeat the export"
                         .formatted(file, Files.size(file), disk.sizeBytes(), directory));
             }
+        }
+        try {
+            var chain = new ExportChain(List.of(directory));
+            for (String diskName : chain.listDiskNames()) {
+                chain.readDisk(diskName, List.of(), _ -> {});
+            }
+        } catch (IOException exception) {
+            throw new IOException(
+                    "%s; remove %s and repeat the export".formatted(exception.getMessage(), directory), exception);
         }
         return true;
     }

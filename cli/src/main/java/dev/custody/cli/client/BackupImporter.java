@@ -11,17 +11,22 @@ import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamReader.Chunk;
 import dev.custody.cli.nbd.NbdClient;
+import dev.custody.model.FeatureLevels;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.WriteRestriction;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a group from exported files. Until all its data is written, the group has no drivers, no schedule and only the label
@@ -40,6 +45,7 @@ public final class BackupImporter {
     private final Consumer<String> warningListener;
     private final OutageRetrier retrier;
     private final String importId;
+    private @Nullable ObjectNode finalSpec;
     private long readBytes;
 
     public record Order(String requestId, String groupName, String regionName, boolean startServers, boolean force) {}
@@ -61,8 +67,12 @@ public final class BackupImporter {
                 .toString();
     }
 
-    /** Returns whether an earlier command with this request ID has created and completed the group. */
+    /** Returns whether an earlier command with this request ID has completed the group, and no stand-down has undone that. */
     public boolean isComplete() {
+        return findSpec().filter(this::isIncompleteSpec).isEmpty() && wasCompleted();
+    }
+
+    private boolean wasCompleted() {
         return retrier.retryRequest(() -> region.findHistory(order.groupName())).stream()
                 .flatMap(history -> history.events().reversed().stream())
                 .takeWhile(event -> !event.action().equals("delete_group"))
@@ -74,11 +84,9 @@ public final class BackupImporter {
 
     /** Checks that the group can be created, or is this request's incomplete one, and that its final spec is accepted. */
     public GroupApplier.Result checkGroup() {
-        boolean exists = retrier.retryRequest(() -> region.findGroup(order.groupName()))
-                .filter(detail -> detail.spec() == null || !detail.spec().describesDeletedGroup())
-                .isPresent();
-        GroupApplier.Result result = applySpec(buildIncompleteSpec(), true);
-        if (exists ? result.change() != Change.UNCHANGED : result.change() == Change.UPDATED) {
+        Optional<GroupSpec> existing = findSpec().filter(spec -> !spec.describesDeletedGroup());
+        GroupApplier.Result result = applyIncompleteSpec(true);
+        if (existing.map(spec -> !isIncompleteSpec(spec)).orElse(result.change() == Change.UPDATED)) {
             return new GroupApplier.Result(
                     order.groupName(),
                     order.regionName(),
@@ -88,36 +96,40 @@ public final class BackupImporter {
                     "group %s exists; choose another name or, to continue an import, repeat it with its --request-id"
                             .formatted(order.groupName()));
         }
-        return result.outcome() == Outcome.DONE ? applySpec(buildFinalSpec(order.startServers()), true) : result;
+        return result.outcome() == Outcome.DONE
+                ? applySpec(
+                        createApplier(true), getFinalSpec().deepCopy().put("active_region", order.regionName()), true)
+                : result;
     }
 
     public void verifyFiles(LongConsumer totalBytesListener) throws IOException {
         readBytes = 0;
         for (String diskName : chain.listDiskNames()) {
-            chain.readDisk(diskName, chunk -> recordProgress(chunk, totalBytesListener));
+            chain.readDisk(diskName, List.of(), chunk -> recordProgress(chunk, totalBytesListener));
         }
     }
 
     public GroupApplier.Result importGroup(LongConsumer totalBytesListener) throws IOException {
         // The verification can take hours, in which the name may be taken.
         GroupApplier.Result check = checkGroup();
-        GroupApplier.Result creation =
-                check.outcome() == Outcome.DONE ? applySpec(buildIncompleteSpec(), false) : check;
+        GroupApplier.Result creation = check.outcome() == Outcome.DONE ? applyIncompleteSpec(false) : check;
         if (creation.outcome() != Outcome.DONE) {
             return creation;
         }
         long epoch = getEpochOfIncompleteGroup();
         readBytes = 0;
         for (String diskName : chain.listDiskNames()) {
-            try (var upload = new DiskUpload(index -> connectDisk(diskName, epoch, index), deadline, warningListener)) {
-                chain.readDisk(diskName, chunk -> {
+            try (var upload = new DiskUpload(
+                    index -> connectDisk(diskName, epoch, index), this::areWritesDelayed, deadline, warningListener)) {
+                // An interrupted import has written some extents, and a client may have written others.
+                chain.readDisk(diskName, upload.listDataExtents(), chunk -> {
                     upload.addChunk(chunk);
                     recordProgress(chunk, totalBytesListener);
                 });
                 upload.writeBatch();
             }
         }
-        return applySpec(buildFinalSpec(order.startServers()), false);
+        return completeGroup(epoch);
     }
 
     private void recordProgress(Chunk chunk, LongConsumer totalBytesListener) {
@@ -154,7 +166,7 @@ public final class BackupImporter {
                 throw new ApiException(
                         ApiError.Code.UNAVAILABLE, "group %s does not answer".formatted(order.groupName()));
             }
-            if (!importId.equals(detail.spec().labels().get(LABEL_KEY))) {
+            if (!isIncompleteSpec(detail.spec())) {
                 throw new ApiException(
                         ApiError.Code.REFUSED,
                         "group %s no longer has the label %s=%s, so the import has stopped"
@@ -165,32 +177,70 @@ public final class BackupImporter {
     }
 
     /** Both regions check a spec, but only the importing one applies it: a peer that has taken over lacks data. */
-    private GroupApplier.Result applySpec(ObjectNode spec, boolean dryRun) {
-        var file = new GroupFile(List.of(Json.MAPPER.convertValue(spec, GroupFile.Group.class)));
+    private GroupApplier createApplier(boolean dryRun) {
         return new GroupApplier(
-                        dryRun ? cluster : cluster.restrictToRegion(order.regionName()),
-                        deadline,
-                        warningListener,
-                        order.force(),
-                        false)
-                .applyFile(file, dryRun).stream()
-                        .min(Comparator.comparing(
-                                result -> result.outcome() == Outcome.DONE || result.outcome() == Outcome.CANCELLED))
-                        .orElseThrow();
+                dryRun ? cluster : cluster.restrictToRegion(order.regionName()),
+                deadline,
+                warningListener,
+                order.force(),
+                false);
     }
 
-    private ObjectNode buildIncompleteSpec() {
-        ObjectNode spec = buildFinalSpec(false).retain("name", "active_region", "priority", "servers");
-        spec.putObject("labels").put(LABEL_KEY, importId);
-        return spec;
+    private static GroupApplier.Result applySpec(GroupApplier applier, ObjectNode spec, boolean dryRun) {
+        var file = new GroupFile(List.of(Json.MAPPER.convertValue(spec, GroupFile.Group.class)));
+        return applier.applyFile(file, dryRun).stream()
+                .min(Comparator.comparing(
+                        result -> result.outcome() == Outcome.DONE || result.outcome() == Outcome.CANCELLED))
+                .orElseThrow();
     }
 
-    private ObjectNode buildFinalSpec(boolean keepsDrivers) {
-        ObjectNode spec = chain.getSpec().deepCopy();
-        spec.remove(List.of("auto_takeover_millis", "on_isolation"));
-        if (!keepsDrivers) {
-            spec.path("servers").forEach(server -> ((ObjectNode) server).remove("driver"));
+    private GroupApplier.Result applyIncompleteSpec(boolean dryRun) {
+        ObjectNode spec = getFinalSpec().deepCopy().retain("name", "priority", "servers");
+        spec.path("servers").forEach(server -> ((ObjectNode) server).remove(List.of("driver", "hosts")));
+        spec.put("active_region", order.regionName()).putObject("labels").put(LABEL_KEY, importId);
+        return applySpec(createApplier(dryRun), spec, dryRun);
+    }
+
+    /** Without {@code active_region}, a region of 0.4.0 at least does not create a group that was deleted meanwhile. */
+    private GroupApplier.Result completeGroup(long epoch) {
+        GroupApplier applier = createApplier(false);
+        if (retrier.retryRequest(region::getRegion).featureLevel() >= FeatureLevels.SECOND) {
+            applier.requireEpoch(order.groupName(), epoch);
         }
-        return spec.put("name", order.groupName()).put("active_region", order.regionName());
+        return applySpec(applier, getFinalSpec(), false);
+    }
+
+    private ObjectNode getFinalSpec() {
+        if (finalSpec == null) {
+            finalSpec = new ImportedSpec(cluster, order, retrier, warningListener).buildSpec(chain.getSpec());
+        }
+        return finalSpec;
+    }
+
+    /** Is empty for a group that is unknown, or has a placement alone. */
+    private Optional<GroupSpec> findSpec() {
+        return findAnsweringGroup().map(GroupDetail::spec);
+    }
+
+    private Optional<GroupDetail> findAnsweringGroup() {
+        return retrier.retryRequest(() -> {
+            Optional<GroupDetail> detail = region.findGroup(order.groupName());
+            if (detail.isPresent() && detail.get().group().status() == null) {
+                throw new ApiException(
+                        ApiError.Code.UNAVAILABLE, "group %s does not answer".formatted(order.groupName()));
+            }
+            return detail;
+        });
+    }
+
+    private boolean isIncompleteSpec(GroupSpec spec) {
+        return importId.equals(spec.labels().get(LABEL_KEY));
+    }
+
+    private boolean areWritesDelayed() {
+        return findAnsweringGroup()
+                .map(detail -> detail.group().status())
+                .filter(status -> status.writeRestriction() != WriteRestriction.NONE)
+                .isPresent();
     }
 }

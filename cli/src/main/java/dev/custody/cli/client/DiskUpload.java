@@ -7,10 +7,12 @@ import dev.custody.model.Blocks;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +23,17 @@ final class DiskUpload implements Closeable {
     private static final int MAX_CONSECUTIVE_FAILURES = 8;
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(500);
 
+    private interface Operation<T> {
+        T runOn(NbdClient client) throws IOException;
+    }
+
     interface Connector {
         /** Each {@code connectionIndex} selects the next node. */
         NbdClient openConnection(int connectionIndex) throws IOException;
     }
 
     private final Connector connector;
+    private final BooleanSupplier areWritesDelayed;
     private final Deadline deadline;
     private final Consumer<String> warningListener;
     private List<Chunk> batch = new ArrayList<>();
@@ -34,10 +41,21 @@ final class DiskUpload implements Closeable {
     private int connectionCount;
     private @Nullable NbdClient connection;
 
-    DiskUpload(Connector connector, Deadline deadline, Consumer<String> warningListener) {
+    /** {@code areWritesDelayed} tells whether the group paces or holds its writes, which then have no timeout. */
+    DiskUpload(
+            Connector connector,
+            BooleanSupplier areWritesDelayed,
+            Deadline deadline,
+            Consumer<String> warningListener) {
+        this.areWritesDelayed = areWritesDelayed;
         this.connector = connector;
         this.deadline = deadline;
         this.warningListener = warningListener;
+    }
+
+    /** Returns the ranges of the disk that may not read as zero. */
+    List<NbdClient.Extent> listDataExtents() throws IOException {
+        return runWithRetries(NbdClient::listDataExtents);
     }
 
     void addChunk(Chunk chunk) {
@@ -54,7 +72,7 @@ final class DiskUpload implements Closeable {
         batch = new ArrayList<>();
         batchBytes = 0;
         try {
-            writeWithRetries(chunks);
+            runWithRetries(client -> writeChunks(client, chunks));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -68,15 +86,12 @@ final class DiskUpload implements Closeable {
         }
     }
 
-    private void writeWithRetries(List<Chunk> chunks) throws IOException {
+    private <T> T runWithRetries(Operation<T> operation) throws IOException {
         for (int failureCount = 1; ; failureCount++) {
             try {
                 NbdClient client = connection != null ? connection : connector.openConnection(connectionCount++);
                 connection = client;
-                // A frozen node blocks the sender, which only closing the connection ends.
-                client.awaitReply(CompletableFuture.completedFuture(chunks)
-                        .thenComposeAsync(_ -> sendChunks(client, chunks), BackgroundTasks.EXECUTOR));
-                return;
+                return operation.runOn(client);
             } catch (IOException exception) {
                 if (failureCount == MAX_CONSECUTIVE_FAILURES
                         || deadline.hasExpired()
@@ -87,6 +102,25 @@ final class DiskUpload implements Closeable {
                 close();
                 deadline.sleepFor(RECONNECT_DELAY);
                 warningListener.accept(exception.getMessage() + "; resuming on another node");
+            }
+        }
+    }
+
+    /** The client's timeout applies to the time between two replies. */
+    private Void writeChunks(NbdClient client, List<Chunk> chunks) throws IOException {
+        // A frozen node blocks the sender, which only closing the connection ends.
+        CompletableFuture<Void> replies = CompletableFuture.completedFuture(chunks)
+                .thenComposeAsync(_ -> sendChunks(client, chunks), BackgroundTasks.EXECUTOR);
+        while (true) {
+            long replyCount = client.getReplyCount();
+            try {
+                return client.awaitReply(replies);
+            } catch (SocketTimeoutException exception) {
+                if (deadline.hasExpired()
+                        || replies.isCompletedExceptionally()
+                        || (client.getReplyCount() == replyCount && !areWritesDelayed.getAsBoolean())) {
+                    throw exception;
+                }
             }
         }
     }

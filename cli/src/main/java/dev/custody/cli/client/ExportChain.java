@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamReader.Chunk;
+import dev.custody.cli.nbd.NbdClient;
+import dev.custody.model.Blocks;
 import dev.custody.model.DiskSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,21 +60,27 @@ public final class ExportChain {
     }
 
     /**
-     * Passes on the writes that turn an empty disk into the last backup's. Each has final content, so they may be repeated in any
-     * order, by overlapping imports too. Throws after any file that is damaged.
+     * Passes on the writes that turn a disk into the last backup's, if it reads as zero outside {@code dirtyExtents}. Each has final
+     * content, so they may be repeated in any order, by overlapping imports too. Throws after any file that is damaged.
      */
-    void readDisk(String diskName, Consumer<Chunk> consumer) throws IOException {
+    void readDisk(String diskName, List<NbdClient.Extent> dirtyExtents, Consumer<Chunk> consumer) throws IOException {
         var overwritten = new OverwrittenBlocks();
         long minSizeBytes = Long.MAX_VALUE;
         for (Export export : exports.reversed()) {
             // After a restore in place, a backup can lack a disk of the one before, or have a smaller one.
             DiskFileReader reader = export.readersByDisk().get(diskName);
             if (reader == null) {
-                return;
+                break;
             }
             long endOffset = Math.min(minSizeBytes, reader.disk().sizeBytes());
-            reader.readChunks(chunk -> overwritten.filterChunk(chunk, endOffset, reader.isIncrement(), consumer));
+            boolean overwritesLaterChunks = reader.isIncrement() || !dirtyExtents.isEmpty();
+            reader.readChunks(chunk -> overwritten.filterChunk(chunk, endOffset, overwritesLaterChunks, consumer));
             minSizeBytes = endOffset;
+        }
+        for (NbdClient.Extent extent : dirtyExtents) {
+            long offset = extent.offset() - extent.offset() % Blocks.BLOCK_BYTES;
+            var zeroes = new Chunk(offset, extent.offset() + extent.length() - offset, new byte[0], false);
+            overwritten.filterChunk(zeroes, Long.MAX_VALUE, false, consumer);
         }
     }
 

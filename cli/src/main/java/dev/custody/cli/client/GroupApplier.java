@@ -61,6 +61,7 @@ public final class GroupApplier {
     private final boolean removesDisks;
     private final Consumer<String> warningListener;
     private @Nullable Map<String, List<String>> confirmedRemovals;
+    private @Nullable Map<String, Long> expectedEpochs;
 
     public GroupApplier(ClusterClient cluster, Deadline deadline, Consumer<String> warningListener) {
         this(cluster, deadline, warningListener, false, false);
@@ -91,6 +92,11 @@ public final class GroupApplier {
                                         .filter(effect -> effect.kind() == SpecEffect.Kind.REMOVE_DISK)
                                         .map(SpecEffect::name),
                                 Collectors.toList())));
+    }
+
+    /** Makes later calls refuse {@code groupName} unless it is active at {@code epoch}. */
+    void requireEpoch(String groupName, long epoch) {
+        expectedEpochs = Map.of(groupName, epoch);
     }
 
     /** A region that does not answer is left out, which fails the file unless the other region takes every group. */
@@ -138,7 +144,8 @@ public final class GroupApplier {
 
     private ApplyResult checkFile(ApiClient region, GroupFile file) {
         return convertRefusal(
-                () -> region.applyGroups(new ApplyRequest(file.groups(), confirmedRemovals), true, force, removesDisks),
+                () -> region.applyGroups(
+                        new ApplyRequest(file.groups(), confirmedRemovals, expectedEpochs), true, force, removesDisks),
                 message -> new ApplyResult(
                         region.getRegionName(),
                         true,
@@ -172,7 +179,7 @@ public final class GroupApplier {
         Map<String, ApplyResult.GroupChange> changes = new LinkedHashMap<>();
         List<GroupFile.Group> remaining = groups;
         do {
-            var request = new ApplyRequest(remaining, confirmedRemovals);
+            var request = new ApplyRequest(remaining, confirmedRemovals, expectedEpochs);
             retrier.retryRequest(() -> region.applyGroups(request, false, force, removesDisks))
                     .results()
                     .forEach(change -> changes.merge(change.group(), change, GroupApplier::keepEffects));

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import jdk.net.ExtendedSocketOptions;
@@ -69,6 +70,7 @@ public final class NbdClient implements Closeable {
     private final Duration timeout;
     private final NbdHandshake.Export export;
     private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
+    private final AtomicLong replyCount = new AtomicLong();
     private long nextCookie;
 
     /** {@code stream} is {@code socket} or its TLS layer. Closing that layer could wait for a blocked writer. */
@@ -129,6 +131,10 @@ public final class NbdClient implements Closeable {
 
     public long getSizeBytes() {
         return export.sizeBytes();
+    }
+
+    public long getReplyCount() {
+        return replyCount.get();
     }
 
     public boolean isReadOnly() {
@@ -287,6 +293,7 @@ public final class NbdClient implements Closeable {
             request.recordError(status, "");
         }
         pendingRequests.remove(cookie);
+        replyCount.incrementAndGet();
         request.completeFuture();
     }
 

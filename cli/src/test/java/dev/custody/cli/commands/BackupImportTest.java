@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.model.FeatureLevels;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,9 +33,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Exports a disk with one block of data and one hole, and imports it into a fake region that accepts every spec. */
+/** Exports a disk with one block of data and one hole, and imports it into a fake region that checks only the existence and the epoch. */
 class BackupImportTest {
     private static final String BACKUP_ID = "orders.e1-00000001";
     private static final String GROUP_NAME = "imported";
@@ -57,6 +57,7 @@ class BackupImportTest {
     private volatile GroupFile.Group storedGroup;
 
     private volatile GroupFile.Group incompleteGroup;
+    private volatile long epoch = 1;
     private volatile Runnable beforeFinalApply = () -> {};
 
     @BeforeEach
@@ -87,7 +88,6 @@ class BackupImportTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a repeated import does not zero the export's holes", withExceptions = AssertionError.class)
     void repetitionErasesClientWriteToIncompleteGroup() {
         exportBackup();
         requireSuccess(importBackup());
@@ -103,9 +103,6 @@ class BackupImportTest {
 
     /** A stand-down replaces the spec and the data with the survivor's, and keeps the region's history. */
     @Test
-    @ExpectedToFail(
-            value = "BackupImporter.isComplete reads the history, and not the present spec",
-            withExceptions = AssertionError.class)
     void repetitionCompletesGroupThatStandDownMadeIncomplete() {
         exportBackup();
         requireSuccess(importBackup());
@@ -126,9 +123,6 @@ class BackupImportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the final apply is unconditional, so it creates an empty group",
-            withExceptions = AssertionError.class)
     void failsWhenGroupIsPurgedBeforeFinalApply() {
         exportBackup();
         beforeFinalApply = () -> {
@@ -142,9 +136,17 @@ class BackupImportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "BackupExporter.hasIntactExport checks sizes, and no digest",
-            withExceptions = AssertionError.class)
+    void failsWhenDisksAreReplacedBeforeFinalApply() {
+        exportBackup();
+        cluster.north.setFeatureLevel(FeatureLevels.SECOND);
+        beforeFinalApply = () -> epoch = 3;
+
+        assertThat(importBackup().exitCode()).isEqualTo(ExitCode.REFUSED);
+
+        assertThat(isIncomplete(storedGroup)).isTrue();
+    }
+
+    @Test
     void doesNotTakeDamagedFileForFinishedExport() throws IOException {
         exportBackup();
         Files.write(directory.resolve("export/data.raw"), new byte[exportedContent.length]);
@@ -154,30 +156,40 @@ class BackupImportTest {
 
     /** A real region refuses a spec that names a group which it lacks. */
     @Test
-    @ExpectedToFail(value = "the imported spec keeps start_after", withExceptions = AssertionError.class)
     void omitsDependencyThatRegionLacks() {
-        backup.withObject("/spec").putArray("start_after").add("retired");
+        backup.withObject("/spec")
+                .putArray("start_after")
+                .add("retired")
+                .add("db")
+                .add(GROUP_NAME);
+        cluster.north.setHandler("/v1/groups/retired", _ -> UNKNOWN_GROUP);
+        var view = ApiSamples.createView("db", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0);
+        cluster.north.setHandler(
+                "/v1/groups/db", _ -> new GroupDetail("north", view, null, List.of(), Map.of(), List.of()));
         exportBackup();
 
         requireSuccess(importBackup());
 
-        assertThat(storedGroup.startAfter()).isNullOrEmpty();
+        assertThat(storedGroup.startAfter()).containsExactly("db");
     }
 
     /** A real region refuses a spec that names a node which it lacks. */
     @Test
-    @ExpectedToFail(value = "the imported spec keeps hosts", withExceptions = AssertionError.class)
     void omitsHostThatRegionLacks() {
-        backup.withObject("/spec/servers/0").putObject("hosts").put("north", "north-4");
+        backup.withObject("/spec/servers/0")
+                .putObject("hosts")
+                .put("north", "north-4")
+                .put("south", "north-1")
+                .put("east", "east-1");
+        cluster.south.setHandler("/v1/nodes", _ -> FakeGateway.createNodeList(gateway.getUrl()));
         exportBackup();
 
         requireSuccess(importBackup());
 
-        assertThat(storedGroup.servers().getFirst().hosts()).isNullOrEmpty();
+        assertThat(storedGroup.servers().getFirst().hosts()).isEqualTo(Map.of("south", "north-1"));
     }
 
     @Test
-    @ExpectedToFail(value = "the imported spec keeps the labels under any name", withExceptions = AssertionError.class)
     void omitsLabelsUnderAnotherName() {
         backup.withObject("/spec").putObject("labels").put("app", "shop");
         exportBackup();
@@ -185,6 +197,16 @@ class BackupImportTest {
         requireSuccess(importBackup());
 
         assertThat(storedGroup.labels()).isNullOrEmpty();
+    }
+
+    @Test
+    void keepsLabelsUnderTheOriginalName() {
+        backup.withObject("/spec").put("name", GROUP_NAME).putObject("labels").put("app", "shop");
+        exportBackup();
+
+        requireSuccess(importBackup());
+
+        assertThat(storedGroup.labels()).containsOnlyKeys("app");
     }
 
     private void exportBackup() {
@@ -216,10 +238,8 @@ class BackupImportTest {
     }
 
     private ApplyResult applyGroup(FakeNode.Request request) {
-        GroupFile.Group group = Json.MAPPER
-                .convertValue(request.body(), ApplyRequest.class)
-                .groups()
-                .getFirst();
+        ApplyRequest apply = Json.MAPPER.convertValue(request.body(), ApplyRequest.class);
+        GroupFile.Group group = apply.groups().getFirst();
         boolean isDryRun = request.query().contains("dry_run=true");
         if (!isDryRun && isIncomplete(group)) {
             incompleteGroup = group;
@@ -227,6 +247,11 @@ class BackupImportTest {
             beforeFinalApply.run();
         }
         GroupFile.Group previousGroup = storedGroup;
+        Long expectedEpoch = apply.findExpectedEpoch(GROUP_NAME);
+        if ((previousGroup == null && group.activeRegion() == null)
+                || (expectedEpoch != null && expectedEpoch != epoch)) {
+            return createResult("north", ApplyResult.Change.REFUSED);
+        }
         if (!isDryRun) {
             storedGroup = group;
         }
@@ -241,7 +266,7 @@ class BackupImportTest {
         if (storedGroup == null) {
             return UNKNOWN_GROUP;
         }
-        var view = ApiSamples.createView(GROUP_NAME, CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0);
+        var view = ApiSamples.createView(GROUP_NAME, CustodyState.ACTIVE, epoch, Protection.PROTECTED, 0.0);
         ObjectNode detail =
                 Json.MAPPER.valueToTree(new GroupDetail("north", view, null, List.of(), Map.of(), List.of()));
         ObjectNode spec = backup.withObject("/spec").deepCopy().put("name", GROUP_NAME);
@@ -256,10 +281,7 @@ class BackupImportTest {
         return group.labels() != null && group.labels().containsKey(BackupImporter.LABEL_KEY);
     }
 
-    /** Throws no {@link AssertionError}, which would count as the expected failure. */
     private static void requireSuccess(FakeCluster.Result result) {
-        if (result.exitCode() != ExitCode.DONE) {
-            throw new IllegalStateException("expected exit_code=0 in " + result);
-        }
+        assertThat(result.exitCode()).as("exit code of %s", result).isEqualTo(ExitCode.DONE);
     }
 }

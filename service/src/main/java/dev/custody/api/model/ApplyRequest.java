@@ -10,10 +10,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groups those of a {@link GroupFile}
  * @param confirmedRemovals by group name, the only disks that the request may remove; null if it may remove any
+ * @param expectedEpochs by group name, the epoch at which the group must be active in the region
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ApplyRequest(
-        @Nullable List<GroupFile.Group> groups, @Nullable Map<String, List<String>> confirmedRemovals) {
+        @Nullable List<GroupFile.Group> groups,
+        @Nullable Map<String, List<String>> confirmedRemovals,
+        @Nullable Map<String, Long> expectedEpochs) {
+    public ApplyRequest(@Nullable List<GroupFile.Group> groups, @Nullable Map<String, List<String>> confirmedRemovals) {
+        this(groups, confirmedRemovals, null);
+    }
+
+    public @Nullable Long findExpectedEpoch(String groupName) {
+        return expectedEpochs == null ? null : expectedEpochs.get(groupName);
+    }
+
     public boolean mayRemoveDisk(String groupName, String diskName) {
         if (confirmedRemovals == null) {
             return true;
