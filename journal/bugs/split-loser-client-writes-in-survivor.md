@@ -1,9 +1,10 @@
-# A client of the side that stood down writes onto the survivor's disk (open)
+# A client of the side that stood down wrote onto the survivor's disk
 
 - **Found by** a model tester of the unreleased fixes, with `split_loser_client_follows_address`.
-- **Trigger.** Cut the link, take over in south, and write `g/d` there, keeping the connection. Write the same block in north with `@1`, and take over there too. Heal, wait 10 s, stand south down, and wait until the group is protected. The client's write fails. Reconnect it to `g/d` in north, as a shared address would, and repeat the write.
-- **Symptom.** It replaces north's acknowledged block. With `@2` it is refused.
-- **Cause.** `PeerClients.handleReport` records the peer's clients only in a standby.
+- **Symptom.** After a split and its resync, the losing side's client of `g/d` followed its address to the survivor, and replaced an acknowledged block.
+- **Cause.** Only a standby recorded its peer's clients.
+- **Fix.** A report lists the clients' IP addresses. Each side of a split logs the other's, and fences `GROUP/DISK` for them until the peer has no such entry or an operator clears. An address from which this side has an entry of its own stays admitted, because its client must be able to reconnect.
 - **Rejected.** Making them stale in the survivor, as a takeover does. A stale entry refuses every client of `GROUP/DISK`, so the survivor's own guests would fail at the stand-down.
-- **Fix to try.** While both regions are active, record the peer's reported addresses in `ExternalClients`. Once the peer is the standby, list them as fenced, and refuse new connections to `GROUP/DISK` from them until the peer lists none or an operator clears. The scenario tests write both sides from one address without `@EPOCH`, so they will need a clear after their stand-downs.
-- **Test.** `StaleClientsTest.clientOfTheSideThatStoodDownCannotWriteInTheSurvivor`, expected to fail.
+- **Test.** `StaleClientsTest.clientOfTheOtherSideOfASplitCannotWriteUntilAClear`, whose predecessor was expected to fail. Three more cases cover the clients that must go on.
+- **Cost.** A tool that wrote the losing side without `@EPOCH` and `DISC`, as fio does, cannot write the survivor from that host before `attachment clear`.
+- **Not covered.** A client that moves before the link returns, has another source address in the other region, or shares its address with a client of the survivor.

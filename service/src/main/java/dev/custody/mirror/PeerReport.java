@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param stateUsage that of the fullest shard among the sender's replicas; null while all have ample room
  * @param isTakeoverPending whether the sender, a standby, has had no answer for half of its automatic takeover's period
  * @param lacksPoint whether the sender, a standby, does not store the newest recovery point from which its snapshot descends
+ * @param clientHosts the IP addresses of the clients in {@code unguardedWriters}
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
  */
 public record PeerReport(
@@ -58,6 +59,7 @@ public record PeerReport(
         @Wire(40) boolean isTakeoverPending,
         @Wire(500) @Nullable RecoveryTimeline timeline,
         @Wire(70) boolean lacksPoint,
+        @Wire(71) List<String> clientHosts,
         @Wire(501) @Nullable AbortedFailover abortedFailover) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
@@ -87,6 +89,7 @@ public record PeerReport(
                 isTakeoverPending,
                 timeline,
                 lacksPoint,
+                clientHosts,
                 abortedFailover);
     }
 }

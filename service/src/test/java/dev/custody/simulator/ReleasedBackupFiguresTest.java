@@ -143,6 +143,7 @@ final class ReleasedBackupFiguresTest {
                 false,
                 null,
                 false,
+                List.of(),
                 null);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);

@@ -304,22 +304,66 @@ final class StaleClientsTest {
         assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNotNull();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "an active region ignores the clients that its peer reports",
-            withExceptions = AssertionError.class)
-    void clientOfTheSideThatStoodDownCannotWriteInTheSurvivor() {
-        pair.cutLink();
-        south.forceTakeover(GROUP_NAME);
-        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
-        north.forceTakeover(GROUP_NAME);
-        pair.link.healPartitions();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientOfTheOtherSideOfASplitCannotWriteUntilAClear(boolean isStoodDown) {
+        splitWithClients("192.0.2.2", isStoodDown);
+        pair.restartRegion(north, _ -> {});
+
+        var moved = new ClientConnection(north, 0, "192.0.2.1", "");
+        assertThat(moved.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(north.awaitStatus(GROUP_NAME).clientEntries().fenced()).contains("192.0.2.1");
+        var own = new ClientConnection(north, 0, "192.0.2.2", "");
+        assertThat(own.writeByte(0)).isNull();
+
+        own.sendDisconnect();
+        moved.closeSocket();
+        north.clearAttachments(GROUP_NAME);
         pair.scheduler.runFor(Duration.ofSeconds(10));
-        completeJob(south, JobAction.RESYNC, JobTarget.NONE);
-        pair.awaitMirrored();
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    void clearOnTheSideThatStoodDownAdmitsItsClientsInTheSurvivor() {
+        splitWithClients("192.0.2.2", true);
+
+        completeJob(south, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
         pair.scheduler.runFor(Duration.ofSeconds(10));
 
-        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNotNull();
+        assertThat(north.awaitStatus(GROUP_NAME).clientEntries().fenced()).isNull();
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    void splitStopsNoClientWithEpoch() {
+        splitWithClients("192.0.2.2", true);
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "@3").writeByte(0)).isNull();
+    }
+
+    @Test
+    void survivorsClientReconnectsFromAnAddressThatBothSidesKnow() {
+        splitWithClients("192.0.2.1", true);
+
+        assertThat(new ClientConnection(north, 1, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    /** South's client has the address 192.0.2.1, and north has the higher epoch. */
+    private void splitWithClients(String northClientHost, boolean isSouthStoodDown) {
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        var southClient = new ClientConnection(south, 0, "192.0.2.1", "");
+        assertThat(southClient.writeByte(0)).isNull();
+        southClient.closeSocket();
+        north.forceTakeover(GROUP_NAME);
+        assertThat(new ClientConnection(north, 0, northClientHost, "").writeByte(0)).isNull();
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        if (isSouthStoodDown) {
+            completeJob(south, JobAction.RESYNC, JobTarget.NONE);
+            pair.awaitMirrored();
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+        }
     }
 
     @Test

@@ -123,6 +123,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 isTakeoverPending(),
                 includesHosts ? state.getTimelines().findLatest() : null,
                 state.getCustody().current().isStandby() && state.getPoints().lacksNewestAncestor(),
+                mirror.getPeerClients().listClientHosts(),
                 includesHosts
                         ? state.getRequests()
                                 .findAbortedFailover(context.getLoop().getWallClockMillis())

@@ -1,5 +1,6 @@
 package dev.custody.group.peer;
 
+import dev.custody.group.state.ExternalClients;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** Exchanges the clients of {@code GROUP/DISK} with the peer, whose takeover must not let them write onto older content. */
+/** Exchanges the clients of {@code GROUP/DISK} with the peer, which must not let them write onto other content after a takeover or a split. */
 final class PeerClients {
     private final PrimaryContext context;
     private final LongSupplier measureAgeMillis;
@@ -43,6 +44,7 @@ final class PeerClients {
             return;
         }
         GroupState state = context.getProposed();
+        recordPeerHosts(report);
         UnguardedWriters writers = state.getUnguardedWriters();
         if (report.unguardedWriters().isEmpty()) {
             if (writers.findReportedPeerClients() != null || writers.hasStalePeerClients()) {
@@ -60,6 +62,38 @@ final class PeerClients {
         }
     }
 
+    /** Returns {@link PeerReport#clientHosts}. */
+    List<String> listClientHosts() {
+        GroupState state = context.getCommitted();
+        return state.getUnguardedWriters()
+                .listClientHosts(state.getCustody().current().isStandby() ? Long.MIN_VALUE : computeMirroredUntilMillis());
+    }
+
+    /** An address is added only in a split: after a planned failover, the peer's clients know this region's content. */
+    private void recordPeerHosts(PeerReport report) {
+        GroupState state = context.getProposed();
+        ExternalClients clients = state.getExternalClients();
+        List<String> knownHosts = clients.listPeerHosts();
+        boolean isSplit = state.getCustody().needsResync(state.getChain().listSnapshotIds());
+        List<String> hosts = report.clientHosts().stream()
+                .filter(host -> isSplit || knownHosts.contains(host))
+                .toList();
+        if (hosts.equals(knownHosts)) {
+            return;
+        }
+        List<String> ownHosts = state.getUnguardedWriters().listClientHosts(Long.MIN_VALUE);
+        context.propose(new GroupCommand.RecordPeerHosts(
+                hosts,
+                hosts.stream()
+                        .filter(host -> knownHosts.contains(host) ? clients.isPeerHostAdmitted(host) : ownHosts.contains(host))
+                        .toList()));
+    }
+
+    private long computeMirroredUntilMillis() {
+        long ageMillis = measureAgeMillis.getAsLong();
+        return ageMillis == 0 ? Long.MAX_VALUE : context.getLoop().getWallClockMillis() - ageMillis;
+    }
+
     private List<String> listClients() {
         GroupState state = context.getCommitted();
         if (state.getCustody().current().isStandby()) {
@@ -67,10 +101,7 @@ final class PeerClients {
                             .stale())
                     .toList();
         }
-        long ageMillis = measureAgeMillis.getAsLong();
-        List<String> clients = state.getUnguardedWriters()
-                .listNetworkClients(
-                        ageMillis == 0 ? Long.MAX_VALUE : context.getLoop().getWallClockMillis() - ageMillis);
+        List<String> clients = state.getUnguardedWriters().listNetworkClients(computeMirroredUntilMillis());
         return clients.isEmpty() || !context.hasFeatureLevel(FeatureLevels.SECOND)
                 ? List.of()
                 : List.of(NameLists.abbreviateNames(clients));

@@ -25,6 +25,11 @@ public record ExternalClient(
         return new ExternalClient(connectionId, identity, epoch, isStale, newRivalConnectionId);
     }
 
+    /** Returns whether {@link #identity} has the IP address {@code host}. */
+    public boolean hasHost(String host) {
+        return identity != null && (identity.equals(host) || identity.startsWith(host + " "));
+    }
+
     /** Returns whether the export name could have been in use while the region was at {@code custodyEpoch}. */
     public boolean mayHaveAttachedAt(long custodyEpoch) {
         return epoch == null || epoch <= custodyEpoch;

@@ -14,6 +14,11 @@ public record UnguardedWriter(
         return description.startsWith("local ");
     }
 
+    /** Returns the IP address in the description of a client that is not local. */
+    public static String parseHost(String description) {
+        return description.substring(0, description.lastIndexOf(':'));
+    }
+
     /** Returns the end of every description that names {@code diskName}. */
     public static String formatDiskSuffix(String diskName) {
         return " (disk %s)".formatted(diskName);

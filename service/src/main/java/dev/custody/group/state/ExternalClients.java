@@ -1,5 +1,6 @@
 package dev.custody.group.state;
 
+import java.util.stream.Stream;
 import dev.custody.group.rpc.ExternalClient;
 import dev.custody.mirror.Layout;
 import dev.custody.model.Stored;
@@ -48,6 +49,31 @@ public final class ExternalClients {
     /** The epoch at that time, until the peer or an operator has confirmed that those disks were not old media. */
     @Stored("unconfirmedEpoch")
     private @Nullable Long unconfirmedEpoch;
+
+    /** The IP addresses from which clients of {@code GROUP/DISK} used the other side of a split, while the peer has their entries. */
+    @Stored("peerHosts")
+    private List<String> peerHosts = List.of();
+
+    /** Those that an operator has cleared, or from which a client of this side may reconnect. */
+    @Stored("admittedPeerHosts")
+    private List<String> admittedPeerHosts = List.of();
+
+    public List<String> listPeerHosts() {
+        return peerHosts;
+    }
+
+    public boolean isPeerHostAdmitted(String host) {
+        return admittedPeerHosts.contains(host);
+    }
+
+    /** Returns whether {@code client} may have followed its address from the other side of a split. */
+    boolean mayComeFromPeer(ExternalClient client) {
+        return !peerHosts.isEmpty() && client.epoch() == null && streamFencedPeerHosts().anyMatch(client::hasHost);
+    }
+
+    private Stream<String> streamFencedPeerHosts() {
+        return peerHosts.stream().filter(host -> !isPeerHostAdmitted(host));
+    }
 
     public long getResumedTerm() {
         return resumedTerm;
@@ -110,6 +136,7 @@ public final class ExternalClients {
             clients.add(
                     "any unmanaged client (all replicas have restarted, and the peer has not confirmed that they are not old media)");
         }
+        streamFencedPeerHosts().forEach(host -> clients.add(host + " (without @EPOCH; it used the other side of a split)"));
         if (layout != null) {
             replacedWriters.forEach(writer -> clients.add("%s (disk %s, which another client has written since)"
                     .formatted(writer.identity(), layout.diskNames().get(writer.diskNumber()))));
@@ -147,7 +174,12 @@ public final class ExternalClients {
                 resumedTerm = term;
                 unconfirmedEpoch = needsConfirmation ? epoch : null;
             }
+            case GroupCommand.RecordPeerHosts(List<String> hosts, List<String> admittedHosts) -> {
+                peerHosts = hosts;
+                admittedPeerHosts = admittedHosts;
+            }
             case GroupCommand.ClearFencedClients _ -> {
+                admittedPeerHosts = peerHosts;
                 replacedWriters.clear();
                 unconfirmedEpoch = null;
             }

@@ -356,11 +356,11 @@ public final class GroupState {
         return attachment.handoverConnectionId() == null && isClientFenced(attachment.diskNumber(), client);
     }
 
-    /** Returns whether {@code client} may be a server that another one has replaced. */
+    /** Returns whether {@code client} may be a server that another one has replaced, or that used the other side of a split. */
     public boolean isClientFenced(int diskNumber, @Nullable ExternalClient client) {
         return client != null
                 && externalClients != null
-                && externalClients.isFenced(diskNumber, client, chain.getLayout());
+                && (externalClients.mayComeFromPeer(client) || externalClients.isFenced(diskNumber, client, chain.getLayout()));
     }
 
     /** Names the clients that could reconnect in this region. {@code recoveryTerm} is the placement's. */

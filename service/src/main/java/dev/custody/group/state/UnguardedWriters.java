@@ -92,15 +92,22 @@ public final class UnguardedWriters {
      * there than they have seen. One that closed its connection before {@code mirroredUntilMillis} cannot, unless it is stale.
      */
     public List<String> listNetworkClients(long mirroredUntilMillis) {
-        Map<Long, Long> abortMillis = requireNonNullElse(abortMillisByConnectionId, Map.of());
-        return Stream.concat(
-                        descriptions.keySet().stream()
-                                .filter(id -> staleConnectionIds.contains(id)
-                                        || abortMillis.getOrDefault(id, Long.MAX_VALUE) >= mirroredUntilMillis)
-                                .map(descriptions::get)
-                                .filter(description -> !UnguardedWriter.isLocal(description)),
-                        isIncomplete ? Stream.of(DROPPED_WRITERS) : Stream.empty())
+        return Stream.concat(streamNetworkClients(mirroredUntilMillis), isIncomplete ? Stream.of(DROPPED_WRITERS) : Stream.empty())
                 .toList();
+    }
+
+    /** Lists the IP addresses of {@link #listNetworkClients}, sorted. */
+    public List<String> listClientHosts(long mirroredUntilMillis) {
+        return streamNetworkClients(mirroredUntilMillis).map(UnguardedWriter::parseHost).distinct().sorted().toList();
+    }
+
+    private Stream<String> streamNetworkClients(long mirroredUntilMillis) {
+        Map<Long, Long> abortMillis = requireNonNullElse(abortMillisByConnectionId, Map.of());
+        return descriptions.keySet().stream()
+                .filter(id -> staleConnectionIds.contains(id)
+                        || abortMillis.getOrDefault(id, Long.MAX_VALUE) >= mirroredUntilMillis)
+                .map(descriptions::get)
+                .filter(description -> !UnguardedWriter.isLocal(description));
     }
 
     void recordTakeover(@Nullable String peerClients) {
