@@ -1,11 +1,8 @@
-# A revocation outlasts the resync, and blocks the next automatic takeover
+# A revocation outlasted the resync, and blocked the next automatic takeover
 
-- **Status.** Open. An operator's takeover still works.
-- **Found by** a model tester, in 2 of 2 runs. A run in which north reached the witness again 5 s before south's loss passed.
-- **Trigger.** Use a witness and `auto_takeover: 10s`.
-  1. Cut the link, and drop north's packets to the witness. South takes over. `local witness cut` hid the bug, probably because the emulator delivers the queued requests at the heal.
-  2. Heal the link, stand north down, and wait until the group is `protected`.
-  3. Kill south's nodes. Let north reach the witness again 4 s later.
-- **Shows as** no takeover in 55 s, where one is due after the doubled period of 20 s. North's witness state is `leased`, and the record still has `revoked_region: north`.
-- **Cause** (read). `Witness.handleRequest` clears `revokedRegion` only for the revoked region's own request with `reachesPeer`. South's requests, which had `reachesPeer` throughout, do not count, and north does not remember that it has reached its peer since. Nothing clears it while south is down.
-- **Test.** `WitnessOutageTest.resyncedRegionTakesOverFromLostPeer`, expected to fail.
+- **Found by** a model tester, with `ended_revocation_blocks_takeover`.
+- **Symptom.** North lost the link and the witness, and south took over. North was resynced, and reached the witness again only after south was lost. It never took over.
+- **Cause.** Only the revoked region's own request, sent while it reached its peer, ended the ban on revoking.
+- **Fix.** The other region's request ends it too, if that reaches the peer and asks for no revocation. The ban is no rule of the model: `SINGLE_WRITER` rests on the revocation's number, which stays.
+- **Test.** `WitnessOutageTest.resyncedRegionTakesOverFromLostPeer`, which was expected to fail before.
+- **Cost.** None. The witness must be upgraded for it.

@@ -1,8 +1,9 @@
-# After an operator's takeover, losing only the witness holds the older side's writes
+# After an operator's takeover, losing only the witness held the older side's writes
 
-- **Status.** Open. Nothing is lost.
-- **Found by** a model tester, in 2 of 2 runs. A run without the takeover passed.
-- **Trigger.** Use a witness, and a group with `auto_takeover: 10m` and `on_isolation: hold` that is written in north. Run `takeover --region south --force` while the link is up. North is not revoked, and keeps writing. Then kill the witness.
-- **Shows as** writes in north that stop after 9 s, with `write_restriction: isolated` and `peer.reachable: true`. They were still held 19 s later. The manual says that losing the witness stops nothing but automatic takeover.
-- **Cause** (read). Besides the witness, only a standby grants a lease (`StandbyLease.isStandbyInContact`), so `WriteLease` has no source while the peer is active. A fix must tell an operator's takeover from an automatic one, or it breaks `SINGLE_WRITER`. [Replacing the witness during a split](witness-change-holds-split-group.md) is related.
-- **Test.** `WitnessOutageTest.lossOfWitnessHoldsNoWriteAfterOperatorsTakeover`, expected to fail.
+- **Found by** a model tester, with `witness_outage_holds_split_group`.
+- **Symptom.** With `on_isolation: hold`, north went on writing after an operator's takeover in south, and stopped 9 s after the witness was killed, although the link was up.
+- **Cause.** Only the witness and a standby granted a lease.
+- **Fix.** An active peer grants one where the witness would: its only epoch since it was standby comes from an operator, and it knows of no revocation that it has not waived. The first condition is in the group's log, and keeps `SINGLE_WRITER`.
+- **Rejected.** The revocation alone as the condition. A new primary's copy of the witness's record can be outdated.
+- **Tests.** `WitnessOutageTest.lossOfWitnessHoldsNoWriteAfterOperatorsTakeover` (expected to fail before), and `automaticTakeoverKeepsWritesHeldWithoutWitness`.
+- **Cost.** None. After a second takeover or a restore in south, the older side still needs the witness.

@@ -22,6 +22,8 @@ public record CustodyRecord(
         @Wire(4) @Stored("recoveredFrom") @Nullable UUID recoveredFrom,
         @Wire(5) @Stored("requestId") String requestId,
         @Wire(6) @Stored("failoverOperator") @Nullable String failoverOperator) {
+    public static final String AUTOMATIC_REQUEST_ID_PREFIX = "automatic/";
+
     static final CustodyRecord UNCREATED = createStandby(0);
 
     public CustodyRecord(
@@ -39,6 +41,10 @@ public record CustodyRecord(
 
     public boolean isActive() {
         return state == CustodyState.ACTIVE;
+    }
+
+    public boolean isAutomaticTakeover() {
+        return isActive() && requestId.startsWith(AUTOMATIC_REQUEST_ID_PREFIX);
     }
 
     public boolean isStandby() {

@@ -79,7 +79,7 @@ public final class Witness {
             return new WitnessReply(bootId, record, false, false, null, null);
         }
         sender.isRevoked = false;
-        if (request.reachesPeer() && request.region().equals(record.revokedRegion())) {
+        if (showsLinkHasReturned(request)) {
             updateRecord(record.clearRevokedRegion());
         }
         if (needsRevocation(request, peer)
@@ -106,6 +106,13 @@ public final class Witness {
                     .formatted(request.stored().getSettingsVersion(), record.settingsVersion());
         }
         return null;
+    }
+
+    /** The revoked region may reach the witness only after its peer is lost, so the peer's word counts too, once it needs no revocation. */
+    private boolean showsLinkHasReturned(WitnessRequest request) {
+        return request.reachesPeer()
+                && record.revokedRegion() != null
+                && (request.region().equals(record.revokedRegion()) || request.waivedRevocation() == null);
     }
 
     private boolean needsRevocation(WitnessRequest request, Contact peer) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param settingsVersion that of the {@link RegionWitness} under which the record was made
  * @param version rises with each change, and numbers the revocations
  * @param revocations the number of each region's last revocation
- * @param revokedRegion was revoked, and has not reached its peer since. It cannot have its peer revoked.
+ * @param revokedRegion was revoked, and the link has not returned since. It cannot have its peer revoked.
  */
 public record WitnessRecord(
         @Stored("settingsVersion") long settingsVersion,

@@ -1,5 +1,8 @@
 package dev.custody.simulator;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.custody.model.WriteRestriction;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,9 +17,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The witness is unreachable during a split, or after its resync. */
 final class WitnessOutageTest {
     @Test
-    @ExpectedToFail(
-            value = "only the revoked region's own request ends its revocation, and only while it reaches its peer",
-            withExceptions = AssertionError.class)
     void resyncedRegionTakesOverFromLostPeer() {
         var sites = new WitnessFixture(1, Duration.ofSeconds(10), OnIsolation.CONTINUE);
         PairFixture pair = sites.pair;
@@ -37,10 +37,26 @@ final class WitnessOutageTest {
         assertThat(pair.north.awaitStatus(GROUP_NAME).state()).isEqualTo(CustodyState.ACTIVE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void automaticTakeoverKeepsWritesHeldWithoutWitness(boolean isRepeatedByOperator) {
+        var sites = new WitnessFixture(1, Duration.ofSeconds(10), OnIsolation.HOLD);
+        sites.isolateNorth();
+        sites.pair.awaitStatus(sites.pair.south, status -> status.state() == CustodyState.ACTIVE);
+        long takeoverMillis = sites.getTimeMillis();
+        if (isRepeatedByOperator) {
+            sites.pair.south.forceTakeover(GROUP_NAME);
+        }
+
+        sites.witness.getLoop().kill();
+        sites.pair.link.healPartitions();
+        sites.runFor(30);
+
+        assertThat(sites.northWriter.measureLongestGapMillis(takeoverMillis)).isGreaterThanOrEqualTo(30_000);
+        assertThat(sites.pair.north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.ISOLATED);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "only the witness and a standby grant a lease, and an active peer does not",
-            withExceptions = AssertionError.class)
     void lossOfWitnessHoldsNoWriteAfterOperatorsTakeover() {
         var sites = new WitnessFixture(1, Duration.ofMinutes(10), OnIsolation.HOLD);
         sites.pair.runJob(sites.pair.south, JobAction.TAKEOVER);

@@ -29,7 +29,6 @@ public final class AutomaticTakeover {
 
     private static final int MAX_DOUBLING_COUNT = 5;
     private static final Duration DAMPING_LOG_INTERVAL = Duration.ofMinutes(10);
-    private static final String REQUEST_ID_PREFIX = "automatic/";
 
     private final PrimaryContext context;
     private final GroupMirror mirror;
@@ -124,8 +123,7 @@ public final class AutomaticTakeover {
     }
 
     private static TakeoverDamping countIfAutomatic(TakeoverDamping damping, CustodyRecord custody) {
-        return custody.isActive()
-                        && custody.requestId().startsWith(REQUEST_ID_PREFIX)
+        return custody.isAutomaticTakeover()
                         && custody.epoch() > damping.lastEpoch()
                 ? damping.addTakeover(custody.epoch(), DAMPING_WINDOW.toMillis())
                 : damping;
@@ -133,7 +131,7 @@ public final class AutomaticTakeover {
 
     /** A forced takeover decides at once. The job API refuses a request ID of this form, so none can collide. */
     private void takeOver() {
-        var attempt = context.createAttempt(REQUEST_ID_PREFIX + context.generateId(), 1, AuditEvent.AUTOMATIC_ACTOR);
+        var attempt = context.createAttempt(CustodyRecord.AUTOMATIC_REQUEST_ID_PREFIX + context.generateId(), 1, AuditEvent.AUTOMATIC_ACTOR);
         actions.takeOver(new GroupRequest.TakeOver(attempt, true), _ -> {});
     }
 }

@@ -72,7 +72,7 @@ public final class StandbyLease {
 
     void handleRequest(String peerNode, LeaseRequest request) {
         var _ = channel.confirmContact(MAX_CONTACT_AGE_MILLIS);
-        if (!isStandbyInContact() || isConfirmingTerm) {
+        if (!mayGrantLease() || isConfirmingTerm) {
             return;
         }
         grantMillis = context.getLoop().getMonotonicMillis();
@@ -83,8 +83,18 @@ public final class StandbyLease {
         });
     }
 
-    private boolean isStandbyInContact() {
-        return context.getProposed().getCustody().current().isStandby() && channel.findReachablePeer() != null;
+    private boolean mayGrantLease() {
+        RegionCustody custody = context.getProposed().getCustody();
+        return channel.findReachablePeer() != null && (custody.current().isStandby() || isOperatorsTakeover(custody));
+    }
+
+    /** The peer keeps its lease at the witness through such a takeover, unless it was revoked. An earlier epoch may have been automatic. */
+    private boolean isOperatorsTakeover(RegionCustody custody) {
+        return custody.heldEpochs().size() == 1
+                && !custody.current().isAutomaticTakeover()
+                && custody.current().isActive()
+                && context.getWitness().getSettings().record().getRevocation(context.getRegions().peerRegion())
+                        <= getTerms().waivedRevocation();
     }
 
     private WitnessTerms getTerms() {

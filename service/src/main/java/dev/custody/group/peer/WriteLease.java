@@ -71,7 +71,7 @@ final class WriteLease {
         long nowMillis = context.getLoop().getMonotonicMillis();
         PeerRecord peer = context.getCommitted().getCustody().peer();
         boolean isGrantExpected = peer != null
-                && peer.custody().isStandby()
+                && (peer.custody().isStandby() || mayGrantWhileActive(peer))
                 && channel.findReachablePeer() != null
                 && !(isGrantOverdue(nowMillis) && nowMillis - lastRequestMillis < GRANT_TIMEOUT_MILLIS);
         return !isGrantExpected && measureRemainingMillis(nowMillis) == 0;
@@ -84,6 +84,13 @@ final class WriteLease {
             grantedRequestMillis = request.sentMillis();
             firstUnansweredMillis = null;
         }
+    }
+
+    private boolean mayGrantWhileActive(PeerRecord peer) {
+        return peer.custody().isActive()
+                && !peer.custody().isAutomaticTakeover()
+                && context.getWitness().getSettings().record().getRevocation(context.getRegions().localRegion())
+                        <= peer.witnessTerms().waivedRevocation();
     }
 
     private long measureRemainingMillis(long nowMillis) {
