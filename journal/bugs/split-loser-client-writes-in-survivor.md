@@ -5,6 +5,6 @@
 - **Cause.** Only a standby recorded its peer's clients.
 - **Fix.** A report lists the clients' IP addresses. Each side of a split logs the other's, and fences `GROUP/DISK` for them until the peer has no such entry or an operator clears. An address from which this side has an entry of its own stays admitted, because its client must be able to reconnect.
 - **Rejected.** Making them stale in the survivor, as a takeover does. A stale entry refuses every client of `GROUP/DISK`, so the survivor's own guests would fail at the stand-down.
-- **Test.** `StaleClientsTest.clientOfTheOtherSideOfASplitCannotWriteUntilAClear`, whose predecessor was expected to fail. Three more cases cover the clients that must go on.
+- **Test.** `StaleClientsTest.clientOfTheOtherSideOfASplitCannotWriteUntilAClear`, seen to fail without the fence. Its expected-to-fail predecessor failed in its set-up, and so showed nothing. Three more cases cover the clients that must go on.
 - **Cost.** A tool that wrote the losing side without `@EPOCH` and `DISC`, as fio does, cannot write the survivor from that host before `attachment clear`.
 - **Not covered.** A client that moves before the link returns, has another source address in the other region, or shares its address with a client of the survivor.

@@ -338,7 +338,8 @@ final class StaleClientsTest {
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);
 
-        assertThat(new ClientConnection(north, 0, "192.0.2.1", "@3").writeByte(0)).isNull();
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "@3").writeByte(0))
+                .isNull();
     }
 
     @Test
@@ -348,18 +349,19 @@ final class StaleClientsTest {
         assertThat(new ClientConnection(north, 1, "192.0.2.1", "").writeByte(0)).isNull();
     }
 
-    /** South's client has the address 192.0.2.1, and north has the higher epoch. */
+    /** South's client has the address 192.0.2.1. */
     private void splitWithClients(String northClientHost, boolean isSouthStoodDown) {
         pair.cutLink();
         south.forceTakeover(GROUP_NAME);
         var southClient = new ClientConnection(south, 0, "192.0.2.1", "");
         assertThat(southClient.writeByte(0)).isNull();
         southClient.closeSocket();
-        north.forceTakeover(GROUP_NAME);
-        assertThat(new ClientConnection(north, 0, northClientHost, "").writeByte(0)).isNull();
+        assertThat(new ClientConnection(north, 0, northClientHost, "").writeByte(0))
+                .isNull();
         pair.link.healPartitions();
         pair.scheduler.runFor(Duration.ofSeconds(10));
         if (isSouthStoodDown) {
+            completeJob(north, JobAction.TAKEOVER, JobTarget.NONE);
             completeJob(south, JobAction.RESYNC, JobTarget.NONE);
             pair.awaitMirrored();
             pair.scheduler.runFor(Duration.ofSeconds(10));

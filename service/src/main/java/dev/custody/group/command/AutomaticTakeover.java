@@ -123,15 +123,15 @@ public final class AutomaticTakeover {
     }
 
     private static TakeoverDamping countIfAutomatic(TakeoverDamping damping, CustodyRecord custody) {
-        return custody.isAutomaticTakeover()
-                        && custody.epoch() > damping.lastEpoch()
+        return custody.isAutomaticTakeover() && custody.epoch() > damping.lastEpoch()
                 ? damping.addTakeover(custody.epoch(), DAMPING_WINDOW.toMillis())
                 : damping;
     }
 
     /** A forced takeover decides at once. The job API refuses a request ID of this form, so none can collide. */
     private void takeOver() {
-        var attempt = context.createAttempt(CustodyRecord.AUTOMATIC_REQUEST_ID_PREFIX + context.generateId(), 1, AuditEvent.AUTOMATIC_ACTOR);
+        var attempt = context.createAttempt(
+                CustodyRecord.AUTOMATIC_REQUEST_ID_PREFIX + context.generateId(), 1, AuditEvent.AUTOMATIC_ACTOR);
         actions.takeOver(new GroupRequest.TakeOver(attempt, true), _ -> {});
     }
 }

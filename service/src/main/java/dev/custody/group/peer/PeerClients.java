@@ -1,7 +1,7 @@
 package dev.custody.group.peer;
 
-import dev.custody.group.state.ExternalClients;
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.state.ExternalClients;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.UnguardedWriters;
@@ -66,7 +66,8 @@ final class PeerClients {
     List<String> listClientHosts() {
         GroupState state = context.getCommitted();
         return state.getUnguardedWriters()
-                .listClientHosts(state.getCustody().current().isStandby() ? Long.MIN_VALUE : computeMirroredUntilMillis());
+                .listClientHosts(
+                        state.getCustody().current().isStandby() ? Long.MIN_VALUE : computeMirroredUntilMillis());
     }
 
     /** An address is added only in a split: after a planned failover, the peer's clients know this region's content. */
@@ -85,7 +86,8 @@ final class PeerClients {
         context.propose(new GroupCommand.RecordPeerHosts(
                 hosts,
                 hosts.stream()
-                        .filter(host -> knownHosts.contains(host) ? clients.isPeerHostAdmitted(host) : ownHosts.contains(host))
+                        .filter(host ->
+                                knownHosts.contains(host) ? clients.isPeerHostAdmitted(host) : ownHosts.contains(host))
                         .toList()));
     }
 

@@ -93,7 +93,10 @@ public final class StandbyLease {
         return custody.heldEpochs().size() == 1
                 && !custody.current().isAutomaticTakeover()
                 && custody.current().isActive()
-                && context.getWitness().getSettings().record().getRevocation(context.getRegions().peerRegion())
+                && context.getWitness()
+                                .getSettings()
+                                .record()
+                                .getRevocation(context.getRegions().peerRegion())
                         <= getTerms().waivedRevocation();
     }
 

@@ -89,7 +89,10 @@ final class WriteLease {
     private boolean mayGrantWhileActive(PeerRecord peer) {
         return peer.custody().isActive()
                 && !peer.custody().isAutomaticTakeover()
-                && context.getWitness().getSettings().record().getRevocation(context.getRegions().localRegion())
+                && context.getWitness()
+                                .getSettings()
+                                .record()
+                                .getRevocation(context.getRegions().localRegion())
                         <= peer.witnessTerms().waivedRevocation();
     }
 

@@ -1,6 +1,7 @@
 package dev.custody.group.rpc;
 
 import dev.custody.model.Wire;
+import java.util.stream.Stream;
 
 /**
  * A connection that can write on {@code GROUP/DISK}, where no epoch keeps its client from reconnecting to other content.
@@ -14,9 +15,10 @@ public record UnguardedWriter(
         return description.startsWith("local ");
     }
 
-    /** Returns the IP address in the description of a client that is not local. */
-    public static String parseHost(String description) {
-        return description.substring(0, description.lastIndexOf(':'));
+    /** Returns the IP address in {@code description}, or nothing for a client without a port. */
+    public static Stream<String> parseHost(String description) {
+        int portIndex = description.lastIndexOf(':');
+        return portIndex < 0 ? Stream.empty() : Stream.of(description.substring(0, portIndex));
     }
 
     /** Returns the end of every description that names {@code diskName}. */

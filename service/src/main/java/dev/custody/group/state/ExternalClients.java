@@ -1,6 +1,5 @@
 package dev.custody.group.state;
 
-import java.util.stream.Stream;
 import dev.custody.group.rpc.ExternalClient;
 import dev.custody.mirror.Layout;
 import dev.custody.model.Stored;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +68,9 @@ public final class ExternalClients {
 
     /** Returns whether {@code client} may have followed its address from the other side of a split. */
     boolean mayComeFromPeer(ExternalClient client) {
-        return !peerHosts.isEmpty() && client.epoch() == null && streamFencedPeerHosts().anyMatch(client::hasHost);
+        return !peerHosts.isEmpty()
+                && client.epoch() == null
+                && streamFencedPeerHosts().anyMatch(client::hasHost);
     }
 
     private Stream<String> streamFencedPeerHosts() {
@@ -136,7 +138,8 @@ public final class ExternalClients {
             clients.add(
                     "any unmanaged client (all replicas have restarted, and the peer has not confirmed that they are not old media)");
         }
-        streamFencedPeerHosts().forEach(host -> clients.add(host + " (without @EPOCH; it used the other side of a split)"));
+        streamFencedPeerHosts()
+                .forEach(host -> clients.add(host + " (without @EPOCH; it used the other side of a split)"));
         if (layout != null) {
             replacedWriters.forEach(writer -> clients.add("%s (disk %s, which another client has written since)"
                     .formatted(writer.identity(), layout.diskNames().get(writer.diskNumber()))));

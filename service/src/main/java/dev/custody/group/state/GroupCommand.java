@@ -159,8 +159,9 @@ public sealed interface GroupCommand {
 
     /** The IP addresses of the other side's clients in a split. Those in {@code admittedHosts} may write all the same. */
     @Stored("RecordPeerHosts")
-    record RecordPeerHosts(@Stored("hosts") List<String> hosts, @Stored("admittedHosts") List<String> admittedHosts)
-            implements ExternalClientCommand {}
+    record RecordPeerHosts(
+            @Stored("hosts") List<String> hosts,
+            @Stored("admittedHosts") List<String> admittedHosts) implements ExternalClientCommand {}
 
     @Stored("ClearFencedClients")
     record ClearFencedClients() implements ExternalClientCommand {}

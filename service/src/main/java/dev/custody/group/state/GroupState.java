@@ -360,7 +360,8 @@ public final class GroupState {
     public boolean isClientFenced(int diskNumber, @Nullable ExternalClient client) {
         return client != null
                 && externalClients != null
-                && (externalClients.mayComeFromPeer(client) || externalClients.isFenced(diskNumber, client, chain.getLayout()));
+                && (externalClients.mayComeFromPeer(client)
+                        || externalClients.isFenced(diskNumber, client, chain.getLayout()));
     }
 
     /** Names the clients that could reconnect in this region. {@code recoveryTerm} is the placement's. */

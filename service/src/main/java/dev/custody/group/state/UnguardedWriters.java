@@ -92,13 +92,19 @@ public final class UnguardedWriters {
      * there than they have seen. One that closed its connection before {@code mirroredUntilMillis} cannot, unless it is stale.
      */
     public List<String> listNetworkClients(long mirroredUntilMillis) {
-        return Stream.concat(streamNetworkClients(mirroredUntilMillis), isIncomplete ? Stream.of(DROPPED_WRITERS) : Stream.empty())
+        return Stream.concat(
+                        streamNetworkClients(mirroredUntilMillis),
+                        isIncomplete ? Stream.of(DROPPED_WRITERS) : Stream.empty())
                 .toList();
     }
 
     /** Lists the IP addresses of {@link #listNetworkClients}, sorted. */
     public List<String> listClientHosts(long mirroredUntilMillis) {
-        return streamNetworkClients(mirroredUntilMillis).map(UnguardedWriter::parseHost).distinct().sorted().toList();
+        return streamNetworkClients(mirroredUntilMillis)
+                .flatMap(UnguardedWriter::parseHost)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private Stream<String> streamNetworkClients(long mirroredUntilMillis) {
