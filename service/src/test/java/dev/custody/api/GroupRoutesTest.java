@@ -1,6 +1,5 @@
 package dev.custody.api;
 
-import dev.custody.model.RefusalReason;
 import static dev.custody.api.ApiFixture.formatGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +22,7 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.Protection;
 import dev.custody.model.RecoveryState;
+import dev.custody.model.RefusalReason;
 import dev.custody.model.SpecDifference;
 import dev.custody.model.WitnessStatus;
 import java.io.IOException;
@@ -157,8 +157,10 @@ class GroupRoutesTest {
         String orders = formatGroup("orders", "north", "2GiB");
 
         for (String refusedBody : List.of(
-                body.formatted(orders, "orders", 2), body.formatted(formatGroup("purged", "north", "1GiB"), "purged", 1))) {
-            assertThat(api.post("/v1/groups/apply", refusedBody, ApplyResult.class).results())
+                body.formatted(orders, "orders", 2),
+                body.formatted(formatGroup("purged", "north", "1GiB"), "purged", 1))) {
+            assertThat(api.post("/v1/groups/apply", refusedBody, ApplyResult.class)
+                            .results())
                     .singleElement()
                     .returns(RefusalReason.EPOCH_CHANGED, ApplyResult.GroupChange::reason);
         }

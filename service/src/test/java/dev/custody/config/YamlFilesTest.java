@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.custody.api.model.GroupFile;
+import dev.custody.api.model.GroupFileValidator;
+import dev.custody.model.DiskSpec;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.GroupSpec.RpoPolicy;
 import dev.custody.model.Names;
 import java.io.IOException;
@@ -33,6 +37,24 @@ class YamlFilesTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void readsUnquotedNumbersAsTheTextOfAGroupFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("groups.yaml"), """
+                groups:
+                  - {name: a, labels: {tier: 1}, limits: {bandwidth: 2000000},
+                     servers: [{name: s, parameters: {port: 80}, disks: [{name: d, size: 4096}]}]}
+                """);
+
+        GroupSpec spec = new GroupFileValidator(List.of("north", "south"))
+                .validateFile(YamlFiles.read(file, GroupFile.class))
+                .getFirst()
+                .spec();
+
+        assertThat(spec.labels()).containsEntry("tier", "1");
+        assertThat(spec.servers().getFirst().parameters()).containsEntry("port", "80");
+        assertThat(spec.listDisks()).containsExactly(new DiskSpec("d", 4096));
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"inventory.yaml", "inventory.json"})

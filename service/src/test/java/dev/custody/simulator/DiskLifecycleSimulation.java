@@ -9,6 +9,7 @@ import dev.custody.group.rpc.Attachment;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.GroupState;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
@@ -17,6 +18,7 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -151,6 +154,7 @@ final class DiskLifecycleSimulation implements SeededRun {
         Attachment attachment = site.awaitReply(GROUP_NAME, new GroupRequest.Attach(diskName, null, null))
                 .attachment();
         String requestId = "remove-" + deployment.scheduler.getTimeMillis();
+        boolean mayBeIncomplete = unwrittenCopies.contains(before.get(diskName)) && !isCopyComplete(site, diskName);
         boolean isRemoved = tryApply(site, disks, Map.of(), requestId);
         List<Backup> backups = site.awaitDetail(GROUP_NAME).backups().stream()
                 .filter(backup -> backup.requestId().equals(requestId))
@@ -158,7 +162,7 @@ final class DiskLifecycleSimulation implements SeededRun {
         backups.forEach(backup -> disksByBackupId.put(backup.id(), before));
         if (isRemoved) {
             removalCount++;
-            boolean isCancelledCopy = backups.isEmpty() && unwrittenCopies.contains(before.get(diskName));
+            boolean isCancelledCopy = backups.isEmpty() && mayBeIncomplete;
             if (!isCancelledCopy) {
                 assertThat(isSplit).as("a removal during a split").isFalse();
                 assertThat(backups).isNotEmpty();
@@ -168,6 +172,19 @@ final class DiskLifecycleSimulation implements SeededRun {
                     .isEqualTo(DiskError.NOT_ACTIVE);
             checkBackups(site);
         }
+    }
+
+    private boolean isCopyComplete(Site site, String diskName) {
+        GroupSpec spec = createSpec(disksBySite.get(site));
+        return site.region().listNodes().stream()
+                .filter(SimulatedNode::isAlive)
+                .flatMap(node -> node.findGroupState(Names.deriveGroupId(GROUP_NAME)).stream())
+                .max(Comparator.comparingLong(GroupState::getLogIndex))
+                .map(state -> state.getChain().getLayout())
+                .filter(layout -> layout.spec().equals(spec)
+                        && !layout.listIncompleteDisks()
+                                .contains(layout.diskNames().indexOf(diskName)))
+                .isPresent();
     }
 
     private void addDisks(Site site) {

@@ -26,6 +26,7 @@ final class DiskSet {
     private String attachedGroupName;
     private boolean wasUnclearedAtAttach;
     private boolean closed;
+    private boolean areHandlesClosed;
 
     /** {@code onFailure} runs at the first refusal or error, after which no callback does. */
     DiskSet(SimulatedNode.NodeProcess process, Runnable onFailure) {
@@ -41,6 +42,9 @@ final class DiskSet {
         if (handles.size() == DISK_NAMES.size()) {
             onAttached.run();
             return;
+        }
+        if (attachedGroupName == null && backupId == null) {
+            process.region().getWritableDiskSets().add(this);
         }
         attachedGroupName = groupName;
         wasUnclearedAtAttach |= isUncleared();
@@ -107,7 +111,18 @@ final class DiskSet {
 
     void close() {
         closed = true;
-        process.loop().execute(() -> handles.forEach(DiskHandle::closeHandle));
+        process.loop().execute(() -> {
+            handles.forEach(DiskHandle::closeHandle);
+            areHandlesClosed = true;
+        });
+    }
+
+    boolean hasEnded() {
+        return areHandlesClosed || process.loop().isKilled();
+    }
+
+    String getGroupName() {
+        return attachedGroupName;
     }
 
     private void fenceDisk(int diskIndex, Runnable onFenced) {
@@ -153,8 +168,14 @@ final class DiskSet {
         };
     }
 
-    /** Returns whether the group has resumed from its disks, and neither the peer nor a clear has confirmed them since. */
+    /** Returns whether the group has resumed from its disks, which takes two crashes, and neither the peer nor a clear has confirmed them since. */
     private boolean awaitsConfirmation() {
+        if (process.region().listNodes().stream()
+                        .filter(SimulatedNode::hasCrashed)
+                        .count()
+                < 2) {
+            return false;
+        }
         UUID groupId = Names.deriveGroupId(attachedGroupName);
         return process.region().listNodes().stream()
                 .filter(SimulatedNode::isAlive)

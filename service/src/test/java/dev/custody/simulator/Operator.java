@@ -86,7 +86,7 @@ final class Operator {
         }
     }
 
-    /** Runs {@code attachment clear} in the background, again and again until it is done. It uses force only after a refusal that names a connected client. */
+    /** Runs {@code attachment clear} in the background, again and again until it is done. It uses force only after a refusal that names a connected client, if there was one. */
     void clearAttachments(String groupName, Runnable onDone) {
         clearAttachments(groupName, false, onDone);
     }
@@ -99,13 +99,20 @@ final class Operator {
                 return;
             }
             var parameters = new JobParameters(JobAction.CLEAR_ATTACHMENTS, force, groupName);
+            region.getWritableDiskSets().removeIf(DiskSet::hasEnded);
             String requestId = submitJob(parameters, reply.join(), null);
             backgroundRequestIds.add(requestId);
             watchJob(
                     requestId,
                     onDone,
-                    () -> clearAttachments(groupName, force || namesConnectedClient(requestId), onDone));
+                    () -> clearAttachments(
+                            groupName, force || (namesConnectedClient(requestId) && hadClient(groupName)), onDone));
         });
+    }
+
+    private boolean hadClient(String groupName) {
+        return region.getWritableDiskSets().stream()
+                .anyMatch(disks -> disks.getGroupName().equals(groupName));
     }
 
     private boolean namesConnectedClient(String requestId) {

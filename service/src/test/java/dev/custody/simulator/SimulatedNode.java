@@ -53,6 +53,7 @@ final class SimulatedNode {
     private InMemoryVolume savedVolume;
     private NodeProcess process;
     private ReplicaManager replicaManager;
+    private boolean hasCrashed;
     private long fullUntilMillis = Long.MIN_VALUE;
     private boolean assumesSaturatedLink;
     private long linkBytesPerSecond = LINK_BYTES_PER_SECOND;
@@ -134,8 +135,13 @@ final class SimulatedNode {
 
     /** Cuts the power, which drops or tears whatever was not synced. */
     void crash() {
+        hasCrashed = true;
         process.loop().kill();
         volume.crash(scheduler.getRandom());
+    }
+
+    boolean hasCrashed() {
+        return hasCrashed;
     }
 
     boolean wasFullSince(long timeMillis) {

@@ -38,6 +38,7 @@ final class SimulatedRegion {
     private static final long SPACE_REPORT_DELAY_MILLIS = 3_000;
     private static final Duration AUDIT_DELAY = Duration.ofMillis(500);
 
+    private final List<DiskSet> writableDiskSets = new ArrayList<>();
     private final List<String> unclearedGroupNames = new ArrayList<>();
     private final Set<AuditEvent> auditEvents = new LinkedHashSet<>();
     private static final int NODE_COUNT = 3;
@@ -193,6 +194,11 @@ final class SimulatedRegion {
     /** Names a group once for each of the {@link FaultInjector}'s recoveries with data loss whose {@code attachment clear} is not done. */
     List<String> getUnclearedGroupNames() {
         return unclearedGroupNames;
+    }
+
+    /** Returns the writable connections that clients have opened, without those that are known to have ended. */
+    List<DiskSet> getWritableDiskSets() {
+        return writableDiskSets;
     }
 
     /** Sends a request through a random node. The future never completes if that node is or gets killed. */

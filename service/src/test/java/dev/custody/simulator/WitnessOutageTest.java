@@ -1,8 +1,5 @@
 package dev.custody.simulator;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.custody.model.WriteRestriction;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,9 +7,11 @@ import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec.OnIsolation;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.WriteRestriction;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The witness is unreachable during a split, or after its resync. */
 final class WitnessOutageTest {

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.model.FeatureLevels;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import dev.custody.cli.FakeNode;
 import dev.custody.cli.client.BackupExporter;
 import dev.custody.cli.client.BackupImporter;
 import dev.custody.model.CustodyState;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Protection;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

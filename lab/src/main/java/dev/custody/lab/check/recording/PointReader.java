@@ -10,11 +10,13 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 
 /** Lists one group's scheduled points in one region, reads each, and locks some. */
 final class PointReader {
@@ -28,7 +30,7 @@ final class PointReader {
     private final Random random;
     private final GroupJobs jobs;
     private final Set<String> readIds = new HashSet<>();
-    private final Set<String> attachedIds = new HashSet<>();
+    private final Set<String> failedReadIds = new HashSet<>();
 
     PointReader(RecordingContext context, String group, String region, Random random) {
         this.context = context;
@@ -49,12 +51,19 @@ final class PointReader {
         }
     }
 
-    /** Waits until the group, which is idle, has only its newest point, and those whose reader a node's failure has left with a claim. */
+    /**
+     * Waits until the group, which is idle, has only its newest point, and those whose reader a node's failure has left with a claim.
+     * That needs a failed read, or a failure in the moment after the read, which is allowed for one point.
+     */
     void awaitExpiry() throws IOException {
         RecordingContext.retryStep(() -> {
             List<BackupView> points = recordListing().stream()
-                    .filter(point -> !hasInterruptedReader(point))
-                    .toList();
+                    .filter(point -> !(isClaimed(point) && failedReadIds.contains(point.id())))
+                    .collect(Collectors.toCollection(ArrayList::new));
+            points.stream()
+                    .filter(point -> isClaimed(point) && readIds.contains(point.id()))
+                    .findFirst()
+                    .ifPresent(points::remove);
             if (points.size() != 1) {
                 throw new IOException("region=%s stores points=%s, expected one".formatted(region, points));
             }
@@ -62,11 +71,9 @@ final class PointReader {
         });
     }
 
-    private boolean hasInterruptedReader(BackupView point) {
+    private boolean isClaimed(BackupView point) {
         Long expiryTimeMillis = point.expiryTimeMillis();
-        return attachedIds.contains(point.id())
-                && expiryTimeMillis != null
-                && expiryTimeMillis - point.sealTimeMillis() > MIN_CLAIM_DURATION.toMillis();
+        return expiryTimeMillis != null && expiryTimeMillis - point.sealTimeMillis() > MIN_CLAIM_DURATION.toMillis();
     }
 
     private List<BackupView> recordListing() throws IOException {
@@ -88,7 +95,6 @@ final class PointReader {
     }
 
     private boolean tryReadPoint(BackupView point) {
-        attachedIds.add(point.id());
         try (var disks = DiskConnections.connectBackup(
                 context.workload, context.chooseGateway(region, random), group, point.id())) {
             context.history.appendEvent(new Event.PointImage(group, point, disks.readImage()));
@@ -96,6 +102,7 @@ final class PointReader {
             return true;
         } catch (IOException _) {
             // The point has expired, or the node is down and the next listing repeats the read.
+            failedReadIds.add(point.id());
             return false;
         }
     }
