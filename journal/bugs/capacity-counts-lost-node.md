@@ -1,7 +1,13 @@
-# The capacity report includes a lost node's free space (open)
+# The capacity report included a lost node's free space
 
-Found by a model tester of 0.4.0, with `capacity_counts_lost_node`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `capacity_counts_lost_node`.
 
-**Cause,** according to the tester. `UsageHistory` repeats a node's last sample until the node is removed.
+**Cause.** `UsageHistory` repeats a down node's last sample to keep the growth steady, and the report took its sums from there. A draining node's space counted as free too, and adding or removing a node as growth.
 
-**Test.** `LostNodeCapacityTest`, expected to fail.
+**Fix.** The sums omit nodes that are down, and the free space omits draining ones. The report names both, and the command exits with 4 for the former. An added node shifts the earlier samples. A removal restarts them, because they may include the rebuild of its replicas.
+
+**Wrong guess.** The first fix took a ZooKeeper session for a running node, and the script still failed: `status` already counted the node as down, by its probe of the members. The report now uses that probe too.
+
+**Test.** `CapacityRoutesTest`. Its `extrapolatesTheLastWeekAndKeepsStoppedNodes` asserted the bug. The replacement has the same history and growth, and the running node's space.
+
+**Cost.** The growth is unknown for an hour after `node remove`. Until that command, the rebuild of a lost node counts as growth, which understates the days left.

@@ -1,7 +1,11 @@
-# A drill without servers has no times in `report rto` (open)
+# A drill without servers had no region and no active time
 
-Found by a model tester of 0.4.0, with `drill_rto_lacks_active_time`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `drill_rto_lacks_active_time`.
 
-**Cause,** according to the tester. Only the start of servers records a clone's timeline.
+**Cause.** A clone got its timeline only when `ServerStartup` had servers to start or dependencies to await.
 
-**Test.** `ReportedTimesTest`, expected to fail.
+**Fix.** Every active drill logs one. Its time is that of the entry that created the drill, so a change of primary does not move it.
+
+**Test.** `ReportedTimesTest.drillWithoutServersRecordsItsActivation`.
+
+**Cost.** One log entry for each such drill, of a kind that 0.4.0 reads.

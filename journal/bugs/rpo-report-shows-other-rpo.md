@@ -1,7 +1,11 @@
-# Past compliance is shown beside the present RPO (open)
+# The RPO report showed the present RPO for an earlier period
 
-Found by a model tester of 0.4.0, with `rpo_report_shows_other_rpo`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `rpo_report_shows_other_rpo`. A period with an age of 15 s under an RPO of 60 s was later shown as 100% within 5 s.
 
-**Cause,** according to the tester. The history does not store the RPO of its periods.
+**Cause.** A recorded period had no RPO, and a segment could span a change of it.
 
-**Test.** `ChangedRpoReportTest`, expected to fail.
+**Fix.** A change of the RPO ends the segment, and each period stores its RPO. The report gives the longest RPO of its window, for which its percentage is true, and the shortest. Each breach has the RPO that it exceeded.
+
+**Test.** `ChangedRpoReportTest`, and `ReportedTimesTest.changeOfRpoBeginsAnotherPeriod`.
+
+**Cost.** A stored field at feature level 2. A window that includes time from before that level has no RPO, because none was recorded. Each change of the RPO uses one of a group's 200 periods.

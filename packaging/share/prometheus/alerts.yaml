@@ -50,14 +50,15 @@ groups:
           summary: "{{ $value }} groups in {{ $labels.region }} may be active in both regions"
 
       # Groups queue for the link, so only the region's total must fall. For a gauge, resets() counts the decreases.
+      # A node of 0.4.0 reports the bytes without the groups.
       - alert: CustodyResyncStalled
         expr: >
-          sum by (region) (custody_sending_groups{protection="resyncing"}) > 0
+          (sum by (region) (custody_resyncing_groups) > 0 or sum by (region) (custody_resync_remaining_bytes) > 0)
           and sum by (region) (resets(custody_resync_remaining_bytes[5m])) == 0
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "The resync of {{ $value }} groups in {{ $labels.region }} makes no progress"
+          summary: "The resyncs in {{ $labels.region }} make no progress"
 
       # The window bridges the short runs of a server that keeps crashing. It also prolongs an outage by its length.
       - alert: CustodyServersNotRunning

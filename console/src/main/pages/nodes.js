@@ -107,6 +107,10 @@ function CapacityTable({ session }) {
         renderCell: (report) => formatBytes(report.free_bytes),
       },
       {
+        title: 'Not counted',
+        getValue: (report) => [report.down_nodes, report.draining_nodes].flat().join(', ') || NO_VALUE,
+      },
+      {
         title: 'Growth per day',
         layout: 'numeric',
         getValue: (report) => report.growth_bytes_per_day,

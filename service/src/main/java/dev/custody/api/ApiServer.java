@@ -98,7 +98,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new BackupRoutes(region, finder, calls).listRoutes());
         routes.addAll(new MaintenanceRoutes(region, maintenance, monitor).listRoutes());
         routes.addAll(new AuditRoutes(region, auditTrail).listRoutes());
-        routes.addAll(new CapacityRoutes(region).listRoutes());
+        routes.addAll(new CapacityRoutes(settings.nodeName(), region, monitor).listRoutes());
         javalin = Javalin.create(this::configureJavalin);
     }
 

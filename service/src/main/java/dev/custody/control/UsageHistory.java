@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The used space of a region's storage nodes over the last week.
  *
  * @param samples oldest first
- * @param spaceByNode that of the last sample, which stands in for a node while it is down
+ * @param spaceByNode that of the last sample, which stands in for a node while it is down, so that an outage does not change the growth
  */
 public record UsageHistory(
         @Stored("samples") List<Sample> samples,
@@ -37,7 +37,10 @@ public record UsageHistory(
         }
     }
 
-    /** Drops the samples that are too old, and those that a step of the clock has left in the future. */
+    /**
+     * Drops the samples that are too old, and those that a step of the clock has left in the future. A new node's files are no
+     * growth, so the earlier samples rise by the step. A removal drops them all, because they may include that node's rebuild.
+     */
     public UsageHistory addSample(List<NodeStatus> nodes, long timeMillis) {
         Map<String, Space> spaces = new TreeMap<>();
         for (NodeStatus node : nodes) {
@@ -51,11 +54,17 @@ public record UsageHistory(
                                 : spaceByNode.get(name));
             }
         }
-        Stream<Sample> kept = samples.stream()
-                .filter(sample ->
-                        sample.timeMillis() < timeMillis && timeMillis - sample.timeMillis() <= RETENTION.toMillis());
         var newest = new Sample(
                 timeMillis, spaces.values().stream().mapToLong(Space::usedBytes).sum());
+        boolean hasRemovedNode = !spaces.keySet().containsAll(spaceByNode.keySet());
+        long stepBytes = spaces.size() > spaceByNode.size() && !samples.isEmpty()
+                ? newest.usedBytes() - samples.getLast().usedBytes()
+                : 0;
+        Stream<Sample> kept = samples.stream()
+                .filter(sample -> !hasRemovedNode
+                        && sample.timeMillis() < timeMillis
+                        && timeMillis - sample.timeMillis() <= RETENTION.toMillis())
+                .map(sample -> new Sample(sample.timeMillis(), sample.usedBytes() + stepBytes));
         return new UsageHistory(Stream.concat(kept, Stream.of(newest)).toList(), spaces);
     }
 

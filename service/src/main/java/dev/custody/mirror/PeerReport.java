@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param lacksPoint whether the sender, a standby, does not store the newest recovery point from which its snapshot descends
  * @param clientHosts the IP addresses of the clients in {@code unguardedWriters}
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
+ * @param timeMillis the sender's wall clock, which gives the age of the times in {@code timeline}; null without that, and from 0.4.0
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -60,7 +61,8 @@ public record PeerReport(
         @Wire(500) @Nullable RecoveryTimeline timeline,
         @Wire(70) boolean lacksPoint,
         @Wire(71) List<String> clientHosts,
-        @Wire(501) @Nullable AbortedFailover abortedFailover) {
+        @Wire(501) @Nullable AbortedFailover abortedFailover,
+        @Wire(502) @Nullable Long timeMillis) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -90,6 +92,7 @@ public record PeerReport(
                 timeline,
                 lacksPoint,
                 clientHosts,
-                abortedFailover);
+                abortedFailover,
+                timeMillis);
     }
 }

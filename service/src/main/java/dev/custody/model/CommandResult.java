@@ -47,7 +47,7 @@ public record CommandResult(
         return new CommandResult(outcome, reason, message, epoch, takeoverId, backupId, downtimeMillis);
     }
 
-    public CommandResult withDowntime(long newDowntimeMillis) {
+    public CommandResult withDowntime(@Nullable Long newDowntimeMillis) {
         return new CommandResult(outcome, reason, message, epoch, peerTakeoverId, backupId, newDowntimeMillis);
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the epoch since which the group is active; 0 for a failover's source and a drill's origin
  * @param jobDependencies the groups in {@code start_after} that the same job moves
- * @param snapshotAgeMillis an upper bound on the time whose writes the recovered disks lack
+ * @param snapshotAgeMillis an upper bound on the time whose writes the recovered disks lack; null if none is known
  * @param stopMillis when the servers were ordered to stop
  * @param releaseMillis when they had stopped, and the disks were fenced
  */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +25,13 @@ public record RpoHistory(
     static final int MAX_PERIOD_COUNT = 200;
     static final long RETENTION_MILLIS = Duration.ofDays(40).toMillis();
     private static final long MINUTE_MILLIS = Duration.ofMinutes(1).toMillis();
+    private static final int MINUTE_BUCKET_COUNT = 60;
 
     public static final RpoHistory EMPTY = new RpoHistory(
             List.of(),
             List.of(),
             List.of(
-                    new LagSeries(MINUTE_MILLIS, 60, 0, List.of()),
+                    new LagSeries(MINUTE_MILLIS, MINUTE_BUCKET_COUNT, 0, List.of()),
                     new LagSeries(Duration.ofHours(1).toMillis(), 48, 0, List.of()),
                     new LagSeries(Duration.ofDays(1).toMillis(), 40, 0, List.of())));
 
@@ -69,9 +71,15 @@ public record RpoHistory(
         SLOW_TRANSFER
     }
 
+    /** {@code rpoMillis} is the RPO that applied throughout; null if the period was recorded below {@link FeatureLevels#SECOND}. */
     public record Period(
             @Wire(1) @Stored("start") long startMillis,
-            @Wire(2) @Stored("end") long endMillis) {
+            @Wire(2) @Stored("end") long endMillis,
+            @Wire(3) @Stored("rpo") @Nullable Long rpoMillis) {
+        public Period(long startMillis, long endMillis) {
+            this(startMillis, endMillis, null);
+        }
+
         public long measureMillis() {
             return endMillis - startMillis;
         }
@@ -137,13 +145,68 @@ public record RpoHistory(
         }
     }
 
-    /** An observed period. {@code cause} is null if the group was within its RPO. */
+    /** The highest age within one minute of the clock, and when it occurred. */
+    public record Peak(
+            @Stored("timeMillis") long timeMillis,
+            @Stored("ageMillis") long ageMillis) {}
+
+    /**
+     * An observed period with one RPO.
+     *
+     * @param cause null if the group was within its RPO
+     * @param peaks oldest first; null below {@link FeatureLevels#SECOND}, whose segments can also span a change of the RPO
+     */
     public record Segment(
             @Stored("startMillis") long startMillis,
             @Stored("endMillis") long endMillis,
             @Stored("maxAgeMillis") long maxAgeMillis,
             @Stored("rpoMillis") long rpoMillis,
-            @Stored("cause") @Nullable Cause cause) {}
+            @Stored("cause") @Nullable Cause cause,
+            @Stored("peaks") @Nullable List<Peak> peaks) {
+        public static Segment createEmpty(long timeMillis, long rpoMillis, @Nullable Cause cause) {
+            return new Segment(timeMillis, timeMillis, 0, rpoMillis, cause, List.of());
+        }
+
+        /** Extends it to {@code newEndMillis}, until which the age rose steadily to {@code ageMillis}. */
+        public Segment extendTo(long newEndMillis, long ageMillis) {
+            List<Peak> newPeaks = new ArrayList<>(listPeaks());
+            long riseMillis =
+                    Math.min(Math.min(ageMillis, newEndMillis - endMillis), MINUTE_BUCKET_COUNT * MINUTE_MILLIS);
+            long lastMinute = Math.floorDiv(newEndMillis, MINUTE_MILLIS);
+            for (long minute = Math.floorDiv(newEndMillis - riseMillis, MINUTE_MILLIS);
+                    minute <= lastMinute;
+                    minute++) {
+                long timeMillis = Math.min(newEndMillis, (minute + 1) * MINUTE_MILLIS - 1);
+                long peakMillis = ageMillis - (newEndMillis - timeMillis);
+                boolean hasMinute =
+                        !newPeaks.isEmpty() && Math.floorDiv(newPeaks.getLast().timeMillis(), MINUTE_MILLIS) == minute;
+                if (peakMillis > (hasMinute ? newPeaks.getLast().ageMillis() : 0)) {
+                    if (hasMinute) {
+                        newPeaks.removeLast();
+                    }
+                    newPeaks.add(new Peak(timeMillis, peakMillis));
+                }
+            }
+            return new Segment(
+                    startMillis, newEndMillis, Math.max(maxAgeMillis, ageMillis), rpoMillis, cause, newPeaks);
+        }
+
+        public Segment withoutPeaks() {
+            return new Segment(startMillis, endMillis, maxAgeMillis, rpoMillis, cause, null);
+        }
+
+        /** Without peaks, the highest age is known only to be in the last minute, because a busy primary logs that often. */
+        private List<Peak> listPeaks() {
+            if (peaks != null) {
+                return peaks;
+            }
+            return maxAgeMillis == 0
+                    ? List.of()
+                    : List.of(
+                            new Peak(Math.max(startMillis, endMillis - MINUTE_MILLIS), maxAgeMillis),
+                            new Peak(endMillis, maxAgeMillis));
+        }
+    }
 
     public RpoHistory withSegment(Segment segment) {
         List<Period> newRecorded = addPeriod(segment);
@@ -166,18 +229,13 @@ public record RpoHistory(
                             List.of(segment.cause()),
                             1));
         }
-        long ageMillis = segment.maxAgeMillis();
-        // A primary logs a segment within a minute of its first unmirrored write.
-        long ageStartMillis = Math.max(segment.startMillis(), segment.endMillis() - MINUTE_MILLIS);
-        return new RpoHistory(
-                newRecorded,
-                List.copyOf(newBreaches),
-                ageMillis == 0
-                        ? lag
-                        : lag.stream()
-                                .map(series -> series.withAge(ageStartMillis, ageMillis)
-                                        .withAge(segment.endMillis(), ageMillis))
-                                .toList());
+        List<LagSeries> newLag = lag;
+        for (Peak peak : segment.listPeaks()) {
+            newLag = newLag.stream()
+                    .map(series -> series.withAge(peak.timeMillis(), peak.ageMillis()))
+                    .toList();
+        }
+        return new RpoHistory(newRecorded, List.copyOf(newBreaches), newLag);
     }
 
     public RpoHistory selectSince(long timeMillis) {
@@ -194,9 +252,14 @@ public record RpoHistory(
     /** The retention counts recorded time, so that no step of a clock can erase the history. */
     private List<Period> addPeriod(Segment segment) {
         List<Period> periods = new ArrayList<>(recorded);
-        boolean isContiguous = !periods.isEmpty() && periods.getLast().endMillis() == segment.startMillis();
+        Long rpoMillis = segment.peaks() == null ? null : segment.rpoMillis();
+        boolean isContiguous = !periods.isEmpty()
+                && periods.getLast().endMillis() == segment.startMillis()
+                && Objects.equals(periods.getLast().rpoMillis(), rpoMillis);
         periods.add(new Period(
-                isContiguous ? periods.removeLast().startMillis() : segment.startMillis(), segment.endMillis()));
+                isContiguous ? periods.removeLast().startMillis() : segment.startMillis(),
+                segment.endMillis(),
+                rpoMillis));
         if (periods.size() > MAX_PERIOD_COUNT) {
             periods.remove(Collections.min(
                     periods.subList(1, MAX_PERIOD_COUNT), Comparator.comparingLong(Period::measureMillis)));
@@ -205,7 +268,8 @@ public record RpoHistory(
         while (excessMillis > 0) {
             Period oldest = periods.removeFirst();
             if (oldest.measureMillis() > excessMillis) {
-                periods.addFirst(new Period(oldest.startMillis() + excessMillis, oldest.endMillis()));
+                periods.addFirst(
+                        new Period(oldest.startMillis() + excessMillis, oldest.endMillis(), oldest.rpoMillis()));
             }
             excessMillis -= oldest.measureMillis();
         }

@@ -1465,6 +1465,7 @@ components:
       properties:
         start_millis: {type: integer, format: int64}
         end_millis: {type: integer, format: int64}
+        rpo_millis: {description: The RPO that applied; null for a period from before the upgrade to 0.5.0, type: [integer, 'null'], format: int64}
     RpoHistory.Breach:
       description: With a `merged_count` above 1, it stands for that many breaches and the times between them
       type: object
@@ -1827,7 +1828,6 @@ components:
           type: array
           items: {$ref: '#/components/schemas/RepairProgress'}
     CapacityReport:
-      description: The sums include each stopped storage node as it was last sampled
       type: object
       properties:
         region: {type: string}
@@ -1838,6 +1838,8 @@ components:
         days_left: {description: Null unless the used space grows, type: [number, 'null']}
         fullest_node: {type: [string, 'null']}
         fullest_node_used_percent: {type: [number, 'null']}
+        down_nodes: {description: 'The storage nodes whose space is unknown, and in neither sum', type: array, items: {type: string}}
+        draining_nodes: {description: The running storage nodes whose free space is not counted, type: array, items: {type: string}}
     NodeSpace:
       description: The volume that holds a node's data directory, to within 0.5% of its size
       type: object

@@ -83,7 +83,7 @@ class WitnessRoutesTest {
 
     private static GroupReply.PeerStatus describeActivePeer(boolean needsWriteLease) {
         return new GroupReply.PeerStatus(
-                true, CustodyState.ACTIVE, 2, new UUID(0, 1), Protection.SPLIT, false, needsWriteLease, null);
+                true, CustodyState.ACTIVE, 2, new UUID(0, 1), Protection.SPLIT, false, needsWriteLease, null, false);
     }
 
     private static GroupReply.PeerStatus describeStandby(boolean isReachable) {

@@ -40,7 +40,8 @@ class RpoHistoryTest {
         RpoHistory history = createHistory(10, DAY_MILLIS);
         for (int index = 1; index <= 300; index++) {
             long startMillis = 10 * DAY_MILLIS + index * HOUR_MILLIS;
-            history = history.withSegment(new RpoHistory.Segment(startMillis, startMillis + index, 0, 60_000, null));
+            history = history.withSegment(
+                    new RpoHistory.Segment(startMillis, startMillis + index, 0, 60_000, null, null));
         }
 
         assertThat(history.recorded())
@@ -49,14 +50,27 @@ class RpoHistoryTest {
         assertThat(history.breaches()).hasSize(10);
     }
 
+    @Test
+    void attributesAnAgeOnlyToTheMinutesThatHadIt() {
+        RpoHistory.Segment segment = RpoHistory.Segment.createEmpty(50_000, 60_000, null)
+                .extendTo(58_000, 7_000)
+                .extendTo(65_000, 0)
+                .extendTo(109_000, 44_000)
+                .extendTo(115_000, 0)
+                .extendTo(125_000, 8_000);
+
+        assertThat(RpoHistory.EMPTY.withSegment(segment).lag().getFirst().maxAgesMillis())
+                .containsExactly(7_000L, 44_000L, 8_000L);
+    }
+
     /** Each interval ends with a breach of 5 s. */
     private static RpoHistory createHistory(int dayCount, long intervalMillis) {
         RpoHistory history = RpoHistory.EMPTY;
         for (long endMillis = intervalMillis; endMillis <= dayCount * DAY_MILLIS; endMillis += intervalMillis) {
-            history = history.withSegment(
-                            new RpoHistory.Segment(endMillis - intervalMillis, endMillis - 5_000, 60_000, 60_000, null))
+            history = history.withSegment(new RpoHistory.Segment(
+                            endMillis - intervalMillis, endMillis - 5_000, 60_000, 60_000, null, null))
                     .withSegment(new RpoHistory.Segment(
-                            endMillis - 5_000, endMillis, 65_000, 60_000, RpoHistory.Cause.PAUSED));
+                            endMillis - 5_000, endMillis, 65_000, 60_000, RpoHistory.Cause.PAUSED, null));
         }
         return history;
     }

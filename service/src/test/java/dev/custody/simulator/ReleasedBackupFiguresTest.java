@@ -144,6 +144,7 @@ final class ReleasedBackupFiguresTest {
                 null,
                 false,
                 List.of(),
+                null,
                 null);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);

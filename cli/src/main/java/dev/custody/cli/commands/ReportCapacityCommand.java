@@ -7,14 +7,15 @@ import dev.custody.cli.client.RegionResponses;
 import dev.custody.cli.report.Report;
 import dev.custody.cli.report.ReportOptions;
 import dev.custody.cli.report.ReportTable;
+import dev.custody.model.NameLists;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "capacity", description = "Report each region's space, its growth, and the days until it is full.")
 final class ReportCapacityCommand extends ClusterCommand {
-    record Document(List<CapacityReport> regions) {}
+    record Document(List<CapacityReport> regions, List<String> warnings) {}
 
     @Mixin
     private ReportOptions reportOptions;
@@ -23,8 +24,13 @@ final class ReportCapacityCommand extends ClusterCommand {
     int runCommand(ClusterClient cluster) {
         RegionResponses<CapacityReport> responses =
                 cluster.queryRegions(region -> region.sendRequest("/v1/reports/capacity", null, CapacityReport.class));
-        responses.failures().values().forEach(this::reportIncomplete);
         List<CapacityReport> regions = List.copyOf(responses.responses().values());
+        List<String> warnings = new ArrayList<>(responses.failures().values());
+        regions.stream()
+                .filter(report -> !report.downNodes().isEmpty())
+                .forEach(report -> warnings.add("the space of region %s omits its nodes that are down: %s"
+                        .formatted(report.region(), NameLists.abbreviateNames(report.downNodes()))));
+        warnings.forEach(this::reportIncomplete);
         ReportTable<CapacityReport> table = new ReportTable<>("Regions", regions)
                 .addName("region", CapacityReport::region)
                 .addNumber("used", "bytes", CapacityReport::usedBytes, Formats::formatBytes)
@@ -41,12 +47,17 @@ final class ReportCapacityCommand extends ClusterCommand {
                         "percent",
                         CapacityReport::fullestNodeUsedPercent,
                         percent -> Math.round(percent) + "%");
-        List<String> summary = Stream.concat(
-                        regions.stream().map(ReportCapacityCommand::describeHistory),
-                        responses.failures().values().stream().map(failure -> "Incomplete: " + failure))
-                .toList();
+        List<String> summary = new ArrayList<>();
+        for (CapacityReport report : regions) {
+            summary.add(describeHistory(report));
+            if (!report.drainingNodes().isEmpty()) {
+                summary.add("The free space of %s omits its draining nodes: %s."
+                        .formatted(report.region(), NameLists.abbreviateNames(report.drainingNodes())));
+            }
+        }
+        warnings.forEach(warning -> summary.add("Incomplete: " + warning));
         reportOptions.printReport(
-                output, new Document(regions), new Report("Capacity", summary, null, List.of(table), table));
+                output, new Document(regions, warnings), new Report("Capacity", summary, null, List.of(table), table));
         return ExitCode.DONE;
     }
 

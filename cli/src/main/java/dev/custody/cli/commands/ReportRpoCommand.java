@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +37,11 @@ final class ReportRpoCommand extends ClusterCommand {
 
     record Document(long sinceMillis, long untilMillis, List<GroupRow> groups, List<String> warnings) {}
 
+    /** {@code rpoSeconds} is the longest RPO that applied in the window, and {@code minRpoSeconds} the shortest. */
     record GroupRow(
             String group,
             @Nullable Double rpoSeconds,
+            @Nullable Double minRpoSeconds,
             double withinRpoPercent,
             double withinRpoSeconds,
             double breachSeconds,
@@ -115,14 +116,8 @@ final class ReportRpoCommand extends ClusterCommand {
     }
 
     private static RpoCompliance mergeEntries(String name, Period window, List<RpoHistoryList.Entry> entries) {
-        Long rpoMillis = entries.stream()
-                .map(RpoHistoryList.Entry::rpoMillis)
-                .filter(Objects::nonNull)
-                .min(Long::compare)
-                .orElse(null);
         return RpoCompliance.mergeHistories(
                 name,
-                rpoMillis,
                 window,
                 entries.stream().map(RpoHistoryList.Entry::history).toList());
     }
@@ -130,7 +125,8 @@ final class ReportRpoCommand extends ClusterCommand {
     private static GroupRow describeGroup(RpoCompliance group) {
         return new GroupRow(
                 group.group(),
-                group.rpoMillis() == null ? null : group.rpoMillis() / 1000.0,
+                group.rposMillis().isEmpty() ? null : group.rposMillis().getLast() / 1000.0,
+                group.rposMillis().isEmpty() ? null : group.rposMillis().getFirst() / 1000.0,
                 group.computeWithinPercent(),
                 group.measureWithinMillis() / 1000.0,
                 group.measureBreachMillis() / 1000.0,
@@ -153,6 +149,21 @@ final class ReportRpoCommand extends ClusterCommand {
                                 rows.stream()
                                         .filter(row -> row.unknownSeconds() > 0)
                                         .count())));
+        groups.stream()
+                .filter(group -> group.rposMillis().size() > 1)
+                .forEach(group -> summary.add(
+                        "The RPO of %s varied from %s to %s. Each time is judged by the RPO that applied then."
+                                .formatted(
+                                        group.group(),
+                                        Formats.formatDuration(
+                                                group.rposMillis().getFirst() / 1000.0),
+                                        Formats.formatDuration(
+                                                group.rposMillis().getLast() / 1000.0))));
+        if (groups.stream()
+                .anyMatch(group ->
+                        !group.recorded().isEmpty() && group.rposMillis().isEmpty())) {
+            summary.add("An RPO is unknown if the period includes time that was recorded before the upgrade to 0.5.0.");
+        }
         document.warnings().forEach(warning -> summary.add("Incomplete: " + warning));
         List<BreachRow> breachRows = rows.stream()
                 .flatMap(row -> row.breaches().isEmpty()
@@ -205,7 +216,12 @@ final class ReportRpoCommand extends ClusterCommand {
                                         .toList())
                                 + (breach.mergedCount() > 1
                                         ? " (%d breaches merged)".formatted(breach.mergedCount())
-                                        : "")));
+                                        : "")))
+                .addNumber(
+                        "breached_rpo",
+                        "seconds",
+                        row -> row.readBreach(breach -> breach.rpoMillis() / 1000.0),
+                        Formats::formatDuration);
     }
 
     private static TimelineChart createChart(Document document, List<RpoCompliance> groups) {

@@ -139,6 +139,13 @@ final class ReportRtoCommand extends ClusterCommand {
                                 Formats.formatCount(rows.size(), "group"),
                         Formats.formatSeconds(findMaximum(rows, RecoveryRow::recoverySeconds)),
                                 Formats.formatSeconds(findMaximum(rows, RecoveryRow::snapshotAgeSeconds))));
+        int unknownAgeCount = (int) rows.stream()
+                .filter(row -> row.activeMillis() != null && row.snapshotAgeSeconds() == null)
+                .count();
+        if (unknownAgeCount > 0) {
+            summary.add("That omits the unknown snapshot age of %s."
+                    .formatted(Formats.formatCount(unknownAgeCount, "group")));
+        }
         document.warnings().forEach(warning -> summary.add("Incomplete: " + warning));
         return summary;
     }

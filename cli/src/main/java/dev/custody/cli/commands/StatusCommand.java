@@ -3,6 +3,7 @@ package dev.custody.cli.commands;
 import static dev.custody.api.model.Counts.countByName;
 import static dev.custody.cli.commands.Formats.formatCounts;
 
+import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.cli.ExitCode;
@@ -37,7 +38,7 @@ final class StatusCommand extends ClusterCommand {
             List<String> groupsWithStaleClients,
             Map<String, List<String>> groupsLackingPoints,
             List<SplitSummary> splitSides,
-            Map<String, Long> storedBytes) {}
+            Map<String, @Nullable Long> storedBytes) {}
 
     @Override
     boolean acceptsPartialAnswers() {
@@ -53,7 +54,7 @@ final class StatusCommand extends ClusterCommand {
         List<MergedGroup> groups = listing.groups();
         List<ServerProblem> serverProblems = ServerProblem.listProblems(groups);
         List<SplitSummary> splitSides = SplitSummary.summarizeRegions(cluster.listRegionNames(), groups);
-        Map<String, Long> storedBytes = sumStoredBytes(groups);
+        Map<String, @Nullable Long> storedBytes = sumStoredBytes(cluster.listRegionNames(), listing);
         output.printResult(
                 new Document(
                         statuses.mapAllRegions(),
@@ -86,18 +87,24 @@ final class StatusCommand extends ClusterCommand {
         return ExitCode.DONE;
     }
 
-    /** Counts one replica of each group, by region. */
-    private static Map<String, Long> sumStoredBytes(List<MergedGroup> groups) {
-        Map<String, Long> storedBytes = new LinkedHashMap<>();
-        for (MergedGroup group : groups) {
-            group.regions()
-                    .forEach((regionName, side) ->
-                            storedBytes.merge(regionName, side == null ? 0 : side.storedBytes(), Long::sum));
+    /** Counts one replica of each group, by region. The sum is null unless all the region's groups have answered. */
+    private static Map<String, @Nullable Long> sumStoredBytes(
+            List<String> regionNames, ClusterClient.GroupListing listing) {
+        Map<String, @Nullable Long> storedBytes = new LinkedHashMap<>();
+        for (String regionName : regionNames) {
+            GroupList list = listing.source().responses().get(regionName);
+            boolean isComplete = list != null && list.groups().stream().allMatch(group -> group.status() != null);
+            long byteCount = listing.groups().stream()
+                    .map(group -> group.regions().get(regionName))
+                    .mapToLong(side -> side == null ? 0 : side.storedBytes())
+                    .sum();
+            storedBytes.put(regionName, isComplete ? byteCount : null);
         }
         return storedBytes;
     }
 
-    private static String formatRegions(RegionResponses<RegionStatus> statuses, Map<String, Long> storedBytes) {
+    private static String formatRegions(
+            RegionResponses<RegionStatus> statuses, Map<String, @Nullable Long> storedBytes) {
         Table table = new Table(
                 "REGION",
                 "NODES UP",
@@ -113,6 +120,7 @@ final class StatusCommand extends ClusterCommand {
             if (status == null) {
                 table.addRow(regionName, "no answer");
             } else {
+                Long byteCount = storedBytes.get(regionName);
                 table.addRow(
                         regionName,
                         status.liveNodeCount() + "/" + status.nodeCount(),
@@ -122,7 +130,7 @@ final class StatusCommand extends ClusterCommand {
                         formatCounts(status.groupCountByState()),
                         status.splitGroupCount(),
                         status.unavailableGroupCount(),
-                        Formats.formatBytes(storedBytes.getOrDefault(regionName, 0L)),
+                        byteCount == null ? "unknown" : Formats.formatBytes(byteCount),
                         status.featureLevel());
             }
         });

@@ -95,6 +95,9 @@ public record RecoveryRow(
                 && !result.message().isEmpty()) {
             notes.add(result.message());
         }
+        if (activeMillis != null && ageMillis == null) {
+            notes.add("the snapshot age is unknown, so the disks may lack any write of the other region");
+        }
         for (RecoveryTimeline timeline : timelines) {
             notes.addAll(timeline.startup().notes());
             timeline.startup()

@@ -6,6 +6,7 @@ import dev.custody.model.RpoHistory.Period;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * One group's compliance within a window, from both regions' histories. A breach in either region counts, and a time that
  * neither has recorded is unknown.
  *
+ * @param rposMillis the RPOs that applied in the recorded time, ascending; empty if any of them is unknown
  * @param recorded like {@code breaches}: sorted, disjoint, and within the window
  */
 public record RpoCompliance(
-        String group, @Nullable Long rpoMillis, Period window, List<Period> recorded, List<Breach> breaches) {
-    public static RpoCompliance mergeHistories(
-            String group, @Nullable Long rpoMillis, Period window, List<RpoHistory> histories) {
+        String group, List<Long> rposMillis, Period window, List<Period> recorded, List<Breach> breaches) {
+    public static RpoCompliance mergeHistories(String group, Period window, List<RpoHistory> histories) {
         List<Breach> breaches = new ArrayList<>();
         histories.stream()
                 .flatMap(history -> history.breaches().stream())
@@ -52,7 +53,20 @@ public record RpoCompliance(
                     recorded.add(
                             new Period(previous.startMillis(), Math.max(previous.endMillis(), period.endMillis())));
                 });
-        return new RpoCompliance(group, rpoMillis, window, recorded, breaches);
+        return new RpoCompliance(group, listRpos(window, histories), window, recorded, breaches);
+    }
+
+    private static List<Long> listRpos(Period window, List<RpoHistory> histories) {
+        List<@Nullable Long> rposMillis = histories.stream()
+                .flatMap(history -> history.recorded().stream())
+                .filter(period ->
+                        period.endMillis() > window.startMillis() && period.startMillis() < window.endMillis())
+                .<@Nullable Long>map(Period::rpoMillis)
+                .distinct()
+                .toList();
+        return rposMillis.stream().anyMatch(Objects::isNull)
+                ? List.of()
+                : rposMillis.stream().filter(Objects::nonNull).sorted().toList();
     }
 
     public long measureBreachMillis() {

@@ -15,10 +15,10 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class ChangedRpoReportTest {
@@ -30,14 +30,27 @@ class ChangedRpoReportTest {
         cluster = new FakeCluster(directory);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a recorded period has no RPO, so the report shows the present one",
-            withExceptions = AssertionError.class)
-    void reportsNoComplianceWithRpoThatPeriodHasExceeded() throws IOException {
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # sinceMinute, untilMinute, expectedRpoSeconds, expectedMinRpoSeconds
+            1, 2, 60.0, 60.0
+            2, 3, 5.0,  5.0
+            1, 3, 60.0, 5.0
+            0, 3, null, null
+            4, 5, null, null
+            """)
+    void reportsTheRposOfTheWindowInsteadOfThePresentOne(
+            int sinceMinute, int untilMinute, String expectedRpoSeconds, String expectedMinRpoSeconds)
+            throws IOException {
         long startMillis = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
-        RpoHistory history =
-                RpoHistory.EMPTY.withSegment(new Segment(startMillis, startMillis + 60_000, 15_000, 60_000, null));
+        RpoHistory history = RpoHistory.EMPTY
+                .withSegment(Segment.createEmpty(startMillis, 60_000, null)
+                        .extendTo(startMillis + 60_000, 0)
+                        .withoutPeaks())
+                .withSegment(
+                        Segment.createEmpty(startMillis + 60_000, 60_000, null).extendTo(startMillis + 120_000, 15_000))
+                .withSegment(
+                        Segment.createEmpty(startMillis + 120_000, 5_000, null).extendTo(startMillis + 180_000, 0));
         var entry = new RpoHistoryList.Entry("orders", 5_000L, history);
         cluster.setGroups(List.of(createView("orders", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)), List.of());
         cluster.north.setHandler(
@@ -45,13 +58,12 @@ class ChangedRpoReportTest {
         cluster.south.setHandler(
                 "/v1/reports/rpo", _ -> new RpoHistoryList("south", startMillis + 120_000, List.of(), List.of()));
 
-        JsonNode row = cluster.runCommand("report rpo orders --since 2020-01-01T00:00 --until 2020-01-01T00:01 --json")
+        JsonNode row = cluster.runCommand("report rpo orders --since 2020-01-01T00:0%d --until 2020-01-01T00:0%d --json"
+                        .formatted(sinceMinute, untilMinute))
                 .parseJson()
                 .requiredAt("/groups/0");
 
-        assertThat(row.required("rpo_seconds").asDouble() == 60
-                        || row.required("breach_count").asInt() > 0)
-                .as("the period's RPO or a breach, in %s", row)
-                .isTrue();
+        assertThat(row.required("rpo_seconds")).hasToString(expectedRpoSeconds);
+        assertThat(row.required("min_rpo_seconds")).hasToString(expectedMinRpoSeconds);
     }
 }

@@ -46,21 +46,21 @@ class ReportTest {
     @Test
     void countsEitherRegionsBreachAndNoTimeWithoutARecord() {
         RpoHistory north = RpoHistory.EMPTY
-                .withSegment(new Segment(0, 400, 0, 60, null))
-                .withSegment(new Segment(400, 500, 160, 60, Cause.PEER_UNREACHABLE));
+                .withSegment(new Segment(0, 400, 0, 60, null, null))
+                .withSegment(new Segment(400, 500, 160, 60, Cause.PEER_UNREACHABLE, null));
         RpoHistory south = RpoHistory.EMPTY
-                .withSegment(new Segment(350, 600, 0, 60, Cause.SPLIT))
-                .withSegment(new Segment(600, 700, 0, 60, null))
-                .withSegment(new Segment(900, 5_000, 0, 60, null));
+                .withSegment(new Segment(350, 600, 0, 60, Cause.SPLIT, null))
+                .withSegment(new Segment(600, 700, 0, 60, null, null))
+                .withSegment(new Segment(900, 5_000, 0, 60, null, null));
 
-        var compliance = RpoCompliance.mergeHistories("orders", 60L, new Period(100, 1_100), List.of(north, south));
+        var compliance = RpoCompliance.mergeHistories("orders", new Period(100, 1_100), List.of(north, south));
 
         assertThat(compliance.breaches())
                 .containsExactly(
                         new RpoHistory.Breach(350, 600, 160, 60, List.of(Cause.SPLIT, Cause.PEER_UNREACHABLE), 1));
         assertThat(compliance.measureUnknownMillis()).isEqualTo(200);
         assertThat(compliance.computeWithinPercent()).isEqualTo(55.0);
-        assertThat(RpoCompliance.mergeHistories("orders", null, new Period(100, 1_100), List.of())
+        assertThat(RpoCompliance.mergeHistories("orders", new Period(100, 1_100), List.of())
                         .computeWithinPercent())
                 .isZero();
     }

@@ -136,7 +136,23 @@ tests:
         eval_time: 50m
         exp_alerts:
           - exp_labels: {severity: critical, region: north}
-            exp_annotations: {summary: "The resync of 2 groups in north makes no progress"}
+            exp_annotations: {summary: "The resyncs in north make no progress"}
+
+  - name: a cut stops a resync that has no data to send
+    interval: 1m
+    input_series:
+      - series: 'custody_sending_groups{region="north", node="north-1", protection="peer_unreachable"}'
+        values: 1x30
+      - series: 'custody_resyncing_groups{region="north", node="north-1"}'
+        values: 1x30
+      - series: 'custody_resync_remaining_bytes{region="north", node="north-1"}'
+        values: 0x30
+    alert_rule_test:
+      - alertname: CustodyResyncStalled
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, region: north}
+            exp_annotations: {summary: "The resyncs in north make no progress"}
 
   - name: a cut link
     interval: 1m

@@ -1,12 +1,16 @@
 package dev.custody.api.model;
 
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The response of {@code GET /v1/reports/capacity}. The sums include each stopped storage node as it was last sampled.
+ * The response of {@code GET /v1/reports/capacity}.
  *
  * @param growthBytesPerDay null with less than an hour of history
  * @param daysLeft null unless the used space grows
+ * @param downNodes the storage nodes whose space is unknown, and in neither sum
+ * @param drainingNodes the running storage nodes whose free space is not counted
  */
 public record CapacityReport(
         String region,
@@ -16,4 +20,12 @@ public record CapacityReport(
         @Nullable Long growthBytesPerDay,
         @Nullable Double daysLeft,
         @Nullable String fullestNode,
-        @Nullable Double fullestNodeUsedPercent) {}
+        @Nullable Double fullestNodeUsedPercent,
+        List<String> downNodes,
+        List<String> drainingNodes) {
+    /** A node of 0.4.0 sends neither list. */
+    public CapacityReport {
+        downNodes = Objects.requireNonNullElse(downNodes, List.of());
+        drainingNodes = Objects.requireNonNullElse(drainingNodes, List.of());
+    }
+}

@@ -188,7 +188,12 @@ public final class GroupActions {
                 new DeleteGroupAction(
                         context, mirror, servers, target.purge() || Names.isDrillName(context.getGroupName()));
             case START_DRILL ->
-                new DrillAction(clones, backup, mirror.findSnapshotAgeMillis(), target.startServers(), force);
+                new DrillAction(
+                        clones,
+                        backup,
+                        mirror.findSnapshotAgeMillis(mirror.isPeerReachable()),
+                        target.startServers(),
+                        force);
             case START_SERVERS -> new ServerStartup.StartAction(startup, force);
             case KEEP_BRANCH -> new KeepBranchAction(context);
             case CREATE_BACKUP ->

@@ -35,9 +35,9 @@ public record ServerStartWaiter(
     /** The peer announces its readiness, so only a failure is found by this poll. */
     private static final long PEER_POLL_INTERVAL_MILLIS = 3_000;
 
-    /** {@code startupMillis} runs from the peer's takeover to its readiness, and is null outside a failover. */
+    /** {@code peerReport} is null outside a failover. */
     private record ServerReport(
-            List<ServerCondition> conditions, @Nullable Long startupMillis) {}
+            List<ServerCondition> conditions, @Nullable PeerReport peerReport) {}
 
     private interface ServerQuery {
         /** {@code callback} receives null if there is no answer. */
@@ -64,13 +64,19 @@ public record ServerStartWaiter(
         CommandResult result = request.result();
         context.getLog().runUnderLease(() -> {
             ServerQuery query = findQuery(request.action(), request.target(), result);
-            if (query == null) {
-                respond.accept(new GroupReply.Command(result));
-            } else {
+            var downtime = new FailoverDowntime(context, request.requestId());
+            if (query != null) {
                 pollServers(
                         query,
                         computeDeadlineMillis(),
-                        report -> auditAndRespond(request.requestId(), addReport(result, report), respond));
+                        report -> auditAndRespond(request.requestId(), addReport(result, report, downtime), respond));
+            } else if (needsDowntimeQuery(result)) {
+                mirror.readFreshReport(
+                        QUERY_TIMEOUT,
+                        report ->
+                                respond.accept(new GroupReply.Command(downtime.correctResult(result, report, false))));
+            } else {
+                respond.accept(new GroupReply.Command(result));
             }
         });
     }
@@ -79,8 +85,14 @@ public record ServerStartWaiter(
         return reply -> {
             CommandResult result = ((GroupReply.Command) reply).result();
             respond.accept(
-                    findQuery(action, target, result) == null ? reply : new GroupReply.Command(result, null, true));
+                    findQuery(action, target, result) != null || needsDowntimeQuery(result)
+                            ? new GroupReply.Command(result, null, true)
+                            : reply);
         };
+    }
+
+    private static boolean needsDowntimeQuery(CommandResult result) {
+        return result.outcome() == Outcome.DONE && FailoverDowntime.mayIncludeOutage(result);
     }
 
     /** A failure is an entry of its own. The request's stays done, so a retry checks the servers without acting again. */
@@ -147,7 +159,7 @@ public record ServerStartWaiter(
                                                 ? report.serversNotRunning()
                                                 : listAbandonedServers(
                                                         context.getRegions().peerRegion(), report.timeline()),
-                                        measureStartup(report.timeline()))));
+                                        report)));
     }
 
     /** A region that is no longer active lists no condition, so only its last activation's {@code timeline} shows a readiness. */
@@ -161,15 +173,6 @@ public record ServerStartWaiter(
                                 ServerCondition.State.STOPPED,
                                 "the region gave the group up before its servers were ready"))
                         .toList();
-    }
-
-    private static @Nullable Long measureStartup(@Nullable RecoveryTimeline timeline) {
-        if (timeline == null
-                || timeline.activeMillis() == null
-                || timeline.startup().readyMillis() == null) {
-            return null;
-        }
-        return Math.max(0, timeline.startup().readyMillis() - timeline.activeMillis());
     }
 
     private void queryClone(JobTarget target, Consumer<@Nullable ServerReport> callback) {
@@ -207,11 +210,10 @@ public record ServerStartWaiter(
     }
 
     /** A failure has no downtime, because that has not ended. */
-    private static CommandResult addReport(CommandResult result, @Nullable ServerReport report) {
+    private static CommandResult addReport(
+            CommandResult result, @Nullable ServerReport report, FailoverDowntime downtime) {
         if (report != null && report.conditions().isEmpty()) {
-            return result.downtimeMillis() == null || report.startupMillis() == null
-                    ? result
-                    : result.withDowntime(result.downtimeMillis() + report.startupMillis());
+            return downtime.correctResult(result, report.peerReport(), true);
         }
 
         String problem = report == null

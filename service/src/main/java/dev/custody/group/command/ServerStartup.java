@@ -18,6 +18,7 @@ import dev.custody.group.state.AuditedChange;
 import dev.custody.group.state.CloneOrigin;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Names;
@@ -74,6 +75,7 @@ public final class ServerStartup {
             epoch = custody.current().epoch();
         }
         if (!isStartable) {
+            logDrillActivation();
             return;
         }
         RecoveryTimeline timeline = getTimeline();
@@ -218,13 +220,33 @@ public final class ServerStartup {
         if (timeline != null) {
             return timeline;
         }
-        CloneOrigin origin = state.getOrigin();
+        CloneOrigin origin = findDrillOrigin();
+        RequestTable.Entry creation = findDrillCreation();
         return RecoveryTimeline.createForActivation(
-                origin == null || !Names.isDrillName(context.getGroupName()) ? "" : origin.requestId(),
+                origin == null ? "" : origin.requestId(),
                 state.getCustody().activeSinceEpoch(),
                 List.of(),
                 null,
-                getTimeMillis());
+                creation == null ? getTimeMillis() : creation.timeMillis());
+    }
+
+    /** A drill that starts no server has only the time of its activation. */
+    private void logDrillActivation() {
+        GroupState state = context.getProposed();
+        if (findDrillCreation() != null
+                && state.getCustody().current().isActive()
+                && state.findActiveTimeline() == null) {
+            context.propose(new GroupCommand.RecordTimeline(getTimeline(), null));
+        }
+    }
+
+    private @Nullable CloneOrigin findDrillOrigin() {
+        return Names.isDrillName(context.getGroupName()) ? context.getProposed().getOrigin() : null;
+    }
+
+    private RequestTable.@Nullable Entry findDrillCreation() {
+        CloneOrigin origin = findDrillOrigin();
+        return origin == null ? null : context.getProposed().getRequests().findEntry(origin.requestId());
     }
 
     private DependencyWait ensureWait(@Nullable RecoveryTimeline timeline) {

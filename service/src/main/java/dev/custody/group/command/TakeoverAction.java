@@ -79,21 +79,36 @@ record TakeoverAction(
         long epoch = getCustody().computeNextEpoch(context.getRegions());
         StoredBackup backup = context.getProposed().findRecoveryBackup();
         String backupId = backup == null ? null : backup.label().id();
+        boolean hasPeerAnswered = reachablePeer != null || (planned != null && mirror.isPeerReachable());
         run.finish(
-                describeResult(epoch),
+                describeResult(epoch, hasPeerAnswered),
                 entry -> new GroupCommand.TakeOver(
-                        entry, context.generateId(), backupId, mirror.isPeerReachable(), createTimeline(run, epoch)));
+                        entry,
+                        context.generateId(),
+                        backupId,
+                        mirror.isPeerReachable(),
+                        createTimeline(run, epoch, findSnapshotAgeMillis(hasPeerAnswered))));
+    }
+
+    /** A region that holds custody lacks whatever its peer has written, which is unknown unless the peer answers as its standby. */
+    private @Nullable Long findSnapshotAgeMillis(boolean hasPeerAnswered) {
+        if (getCustody().current().isStandby()) {
+            return mirror.findSnapshotAgeMillis(hasPeerAnswered);
+        }
+        PeerRecord peer = getCustody().peer();
+        boolean isFollowed = peer != null && peer.custody().isStandby() && !peer.atFork();
+        return isFollowed && mirror.isPeerReachable() ? 0L : null;
     }
 
     /** An active region's servers go on running. Its hooks run again, because the peer's may have run since. */
-    private RecoveryTimeline createTimeline(AttemptRun run, long epoch) {
+    private RecoveryTimeline createTimeline(AttemptRun run, long epoch, @Nullable Long snapshotAgeMillis) {
         if (getCustody().current().isActive()) {
             long timeMillis = context.getLoop().getWallClockMillis();
             var timeline = RecoveryTimeline.createForActivation(
                     run.attempt().requestId(),
                     getCustody().activeSinceEpoch(),
                     run.attempt().jobDependencies(),
-                    0L,
+                    snapshotAgeMillis,
                     timeMillis);
             return hasStartedServers() ? timeline.withStartup(timeline.startup().withStart(timeMillis)) : timeline;
         }
@@ -101,7 +116,7 @@ record TakeoverAction(
                 run.attempt().requestId(),
                 epoch,
                 run.attempt().jobDependencies(),
-                getCustody().current().isStandby() ? mirror.findSnapshotAgeMillis() : Long.valueOf(0),
+                snapshotAgeMillis,
                 context.getLoop().getWallClockMillis());
     }
 
@@ -122,8 +137,9 @@ record TakeoverAction(
     }
 
     /** The result's {@code backupId} is set only if that backup holds writes of this region which the disks lack. */
-    private CommandResult describeResult(long epoch) {
-        String template = "active at epoch " + epoch + (getCustody().current().isStandby() ? describeSource() : "");
+    private CommandResult describeResult(long epoch, boolean hasPeerAnswered) {
+        String template = "active at epoch " + epoch
+                + (getCustody().current().isStandby() ? describeSource(hasPeerAnswered) : "");
         if (getCustody().current().isStandby()) {
             template += UnmanagedClientCheck.describeStaleWriters(
                     context, context.getProposed().findPeerClientsAtTakeover());
@@ -141,7 +157,7 @@ record TakeoverAction(
         return new CommandResult(Outcome.DONE, null, context.getRules().formatMessage(template), epoch, null, backupId);
     }
 
-    private String describeSource() {
+    private String describeSource(boolean hasPeerAnswered) {
         StoredBackup backup = context.getProposed().findRecoveryBackup();
         if (backup != null) {
             return ", recovered from backup %s, because the full copy from {peer} had not arrived"
@@ -151,7 +167,10 @@ record TakeoverAction(
             return ", without disks, because no snapshot has arrived since the group was deleted. If {peer} stands down, it is deleted there too";
         }
         if (getSource() == RecoverySource.FINAL_SNAPSHOT) {
-            return ", recovered from the final snapshot of the release, which holds every write";
+            return hasPeerAnswered
+                    ? ", recovered from the final snapshot of the release, which holds every write"
+                    : ", recovered from the final snapshot of the release, last known to be complete %s; if {peer} has taken the group back since, its later writes are missing"
+                            .formatted(mirror.describeCompleteness());
         }
         if (getCustody().atFork() && context.getProposed().getResync().hasAdoptedSnapshot()) {
             return ", recovered from the last snapshot that {peer} mirrored during the split, without the later writes of {peer}";

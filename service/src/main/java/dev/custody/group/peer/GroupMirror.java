@@ -373,8 +373,8 @@ public final class GroupMirror {
     }
 
     /** See {@link StandbyCompleteness#findSnapshotAgeMillis}. */
-    public @Nullable Long findSnapshotAgeMillis() {
-        return completeness.findSnapshotAgeMillis();
+    public @Nullable Long findSnapshotAgeMillis(boolean isPeerAnswering) {
+        return completeness.findSnapshotAgeMillis(isPeerAnswering);
     }
 
     /** See {@link StandbyCompleteness#describeCompleteness}. */
@@ -482,7 +482,8 @@ public final class GroupMirror {
                 protection,
                 isRecordAwaited,
                 context.getCommitted().needsWriteLease(),
-                takeoverLoss.findExcessiveLossSeconds());
+                takeoverLoss.findExcessiveLossSeconds(),
+                peer.atFork() || context.getCommitted().getCustody().isResyncing());
     }
 
     /**

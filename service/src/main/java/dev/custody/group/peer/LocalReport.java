@@ -127,7 +127,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 includesHosts
                         ? state.getRequests()
                                 .findAbortedFailover(context.getLoop().getWallClockMillis())
-                        : null);
+                        : null,
+                includesHosts ? context.getLoop().getWallClockMillis() : null);
     }
 
     private boolean isTakeoverPending() {

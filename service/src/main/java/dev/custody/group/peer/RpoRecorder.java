@@ -6,6 +6,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RpoMark;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.RpoHistory;
 import dev.custody.model.RpoHistory.Cause;
 import dev.custody.model.RpoHistory.Segment;
@@ -21,7 +22,7 @@ public final class RpoRecorder {
     private static final long BUSY_LOG_INTERVAL_MILLIS = 60_000;
     private static final long IDLE_LOG_INTERVAL_MILLIS = 900_000;
 
-    /** Exceeds the interval of an idle primary's samples. A longer one is a pause, and is not recorded. */
+    /** Exceeds the interval of an idle primary's samples. A longer one is a pause, of which only a breach is recorded. */
     private static final long MAX_SAMPLE_INTERVAL_MILLIS = 30_000;
 
     /** A larger difference between the two clocks' progress is a step of the wall clock. */
@@ -62,12 +63,15 @@ public final class RpoRecorder {
         boolean isFirstSample = sampleMillis == null;
         long elapsedMillis = sampleMillis == null ? 0 : nowMillis - sampleMillis;
         RpoMark mark = context.getProposed().findRpoMark();
+        boolean hasClockStepped = !isFirstSample
+                && Math.abs(wallClockMillis - sampleWallClockMillis - elapsedMillis) > MAX_CLOCK_DIFFERENCE_MILLIS;
+        boolean wasPaused = elapsedMillis > MAX_SAMPLE_INTERVAL_MILLIS;
+        long gapStartMillis =
+                isFirstSample ? findLoggedEndMillis() : hasClockStepped ? wallClockMillis : sampleWallClockMillis;
+        boolean wasBreached = mark != null && mark.cause() != null;
         if (isFirstSample) {
             segment = continueMark(mark, wallClockMillis, rpoMillis);
-        } else if (segment != null
-                && (elapsedMillis > MAX_SAMPLE_INTERVAL_MILLIS
-                        || Math.abs(wallClockMillis - sampleWallClockMillis - elapsedMillis)
-                                > MAX_CLOCK_DIFFERENCE_MILLIS)) {
+        } else if (segment != null && (wasPaused || hasClockStepped)) {
             logSegments(List.of(segment), null, nowMillis);
             mark = null;
         }
@@ -76,43 +80,38 @@ public final class RpoRecorder {
         long endMillis = previous == null ? wallClockMillis : Math.max(wallClockMillis, previous.endMillis());
         if (previous != null
                 && verdict.equals(new Verdict(true, previous.cause()))
+                && previous.rpoMillis() == rpoMillis
                 && !(isFirstSample && verdict.cause() != null)) {
             Segment extended =
-                    extendSegment(previous, endMillis, Math.max(ageMillis, estimatePeakAge(previous, elapsedMillis)));
+                    previous.extendTo(endMillis, Math.max(ageMillis, estimatePeakAge(previous, elapsedMillis)));
             segment = extended;
             if (extended.maxAgeMillis() > 0) {
                 logMillis = Math.min(logMillis, nowMillis + BUSY_LOG_INTERVAL_MILLIS);
             }
             if (nowMillis >= logMillis) {
-                logSegments(
-                        List.of(extended),
-                        new Segment(endMillis, endMillis, 0, rpoMillis, extended.cause()),
-                        nowMillis);
+                logSegments(List.of(extended), Segment.createEmpty(endMillis, rpoMillis, extended.cause()), nowMillis);
             }
         } else if (previous != null || verdict.isKnown() || mark != null) {
-            long changeMillis = isFirstSample || previous != null
-                    ? findChangeMillis(verdict, previous, mark, endMillis, ageMillis - rpoMillis)
-                    : endMillis;
+            // No breach can end while its primary is paused.
+            long excessMillis = wasPaused && wasBreached ? elapsedMillis : ageMillis - rpoMillis;
+            long changeMillis = findChangeMillis(verdict, previous, gapStartMillis, endMillis, excessMillis);
             List<Segment> segments = new ArrayList<>();
             if (previous != null) {
-                segments.add(extendSegment(
-                        previous, changeMillis, estimatePeakAge(previous, changeMillis - previous.endMillis())));
+                segments.add(previous.extendTo(
+                        changeMillis, estimatePeakAge(previous, changeMillis - previous.endMillis())));
             }
             if (verdict.isKnown()) {
-                boolean wasUnavailable = isFirstSample
+                boolean wasUnavailable = (isFirstSample || wasPaused)
                         && verdict.cause() != null
                         && changeMillis < endMillis
-                        && (mark == null || mark.cause() == null);
-                segments.add(new Segment(
-                        changeMillis,
-                        endMillis,
-                        ageMillis,
-                        rpoMillis,
-                        wasUnavailable ? Cause.UNAVAILABLE : verdict.cause()));
+                        && !wasBreached;
+                segments.add(Segment.createEmpty(
+                                changeMillis, rpoMillis, wasUnavailable ? Cause.UNAVAILABLE : verdict.cause())
+                        .extendTo(endMillis, ageMillis));
             }
             logSegments(
                     segments,
-                    verdict.isKnown() ? new Segment(endMillis, endMillis, 0, rpoMillis, verdict.cause()) : null,
+                    verdict.isKnown() ? Segment.createEmpty(endMillis, rpoMillis, verdict.cause()) : null,
                     nowMillis);
         }
         sampleMillis = nowMillis;
@@ -124,7 +123,7 @@ public final class RpoRecorder {
     public RpoHistory describeHistory() {
         advance(context.getLoop().getMonotonicMillis());
         RpoHistory history = context.getProposed().getRpoHistory();
-        return segment == null ? history : history.withSegment(segment);
+        return segment == null ? history : history.withSegment(limitToFeatureLevel(segment));
     }
 
     /**
@@ -143,15 +142,15 @@ public final class RpoRecorder {
             return null;
         }
         logMillis = context.getLoop().getMonotonicMillis() + Math.max(0, IDLE_LOG_INTERVAL_MILLIS - markAgeMillis);
-        return new Segment(mark.timeMillis(), mark.timeMillis(), 0, rpoMillis, mark.cause());
+        return Segment.createEmpty(mark.timeMillis(), rpoMillis, mark.cause());
     }
 
     /** A breach by age began when the age passed the RPO. Any other time between two samples gets the worse verdict. */
     private static long findChangeMillis(
-            Verdict verdict, @Nullable Segment previous, @Nullable RpoMark mark, long endMillis, long excessMillis) {
+            Verdict verdict, @Nullable Segment previous, long gapStartMillis, long endMillis, long excessMillis) {
         if (previous == null) {
-            return mark != null && verdict.cause() != null && excessMillis > 0
-                    ? Math.min(endMillis, Math.max(mark.timeMillis(), endMillis - excessMillis))
+            return verdict.cause() != null && excessMillis > 0
+                    ? Math.min(endMillis, Math.max(gapStartMillis, endMillis - excessMillis))
                     : endMillis;
         }
         if (previous.cause() != null) {
@@ -216,13 +215,13 @@ public final class RpoRecorder {
                 : Cause.PEER_UNREACHABLE;
     }
 
-    private static Segment extendSegment(Segment current, long endMillis, long ageMillis) {
-        return new Segment(
-                current.startMillis(),
-                endMillis,
-                Math.max(current.maxAgeMillis(), ageMillis),
-                current.rpoMillis(),
-                current.cause());
+    private long findLoggedEndMillis() {
+        List<RpoHistory.Period> periods = context.getProposed().getRpoHistory().recorded();
+        return periods.isEmpty() ? Long.MIN_VALUE : periods.getLast().endMillis();
+    }
+
+    private Segment limitToFeatureLevel(Segment current) {
+        return context.hasFeatureLevel(FeatureLevels.SECOND) ? current : current.withoutPeaks();
     }
 
     private void logSegments(List<Segment> segments, @Nullable Segment next, long nowMillis) {
@@ -234,7 +233,7 @@ public final class RpoRecorder {
                         : IDLE_LOG_INTERVAL_MILLIS
                                 - Math.floorMod(context.getGroupId().hashCode(), BUSY_LOG_INTERVAL_MILLIS));
         context.propose(new GroupCommand.RecordRpo(
-                segments,
+                segments.stream().map(this::limitToFeatureLevel).toList(),
                 next == null
                         ? null
                         : new RpoMark(

@@ -42,15 +42,18 @@ final class StandbyCompleteness {
                 : "at %s by a clock of {peer}".formatted(Instant.ofEpochMilli(snapshotMillis));
     }
 
-    /** Returns the age of that time, from the wall clocks if this primary has no evidence, or null without a snapshot. */
+    /**
+     * Returns the age of that time, from the wall clocks if this primary has no evidence, or null without a snapshot. A final
+     * snapshot is complete only if {@code isPeerAnswering}, because a silent peer may have taken the group back.
+     */
     @Nullable
-    Long findSnapshotAgeMillis() {
+    Long findSnapshotAgeMillis(boolean isPeerAnswering) {
         GroupState state = context.getProposed();
         Snapshot newest = state.getChain().getNewest().snapshot();
         if (newest.isInitial()) {
             return null;
         }
-        if (state.getCustody().holdsFinalSnapshot(newest.id())) {
+        if (isPeerAnswering && state.getCustody().holdsFinalSnapshot(newest.id())) {
             return 0L;
         }
         return confirmedMillis != null

@@ -122,6 +122,7 @@ public sealed interface GroupReply {
      * @param isRecordAwaited whether the link is up, and the peer's current record has yet to arrive or to commit
      * @param needsWriteLease whether this region acknowledges writes only under the witness terms that the peer has logged
      * @param takeoverLossSeconds the span of writes that a takeover may lose, if that alone prevents an automatic one
+     * @param isResyncing whether either side has stood down and lacks the survivor's delta, whatever blocks that
      */
     record PeerStatus(
             @Wire(1) boolean reachable,
@@ -131,7 +132,8 @@ public sealed interface GroupReply {
             @Wire(5) Protection protection,
             @Wire(6) boolean isRecordAwaited,
             @Wire(70) boolean needsWriteLease,
-            @Wire(71) @Nullable Double takeoverLossSeconds) {
+            @Wire(71) @Nullable Double takeoverLossSeconds,
+            @Wire(510) boolean isResyncing) {
         public PeerStatus(
                 boolean reachable,
                 CustodyState state,
@@ -139,7 +141,7 @@ public sealed interface GroupReply {
                 UUID takeoverId,
                 Protection protection,
                 boolean isRecordAwaited) {
-            this(reachable, state, epoch, takeoverId, protection, isRecordAwaited, false, null);
+            this(reachable, state, epoch, takeoverId, protection, isRecordAwaited, false, null, false);
         }
     }
 

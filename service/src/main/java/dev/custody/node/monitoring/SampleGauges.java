@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.api.model.EnsembleHealth;
 import dev.custody.api.model.NodeState;
+import dev.custody.group.rpc.GroupReply.PeerStatus;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.model.CustodyState;
 import dev.custody.model.PeerBranchStatus;
@@ -97,10 +98,13 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
                 "An upper bound of the changed data that the peer region lacks",
                 sample -> sample.sumOverGroups(Status::divergedDataBytes));
         registerGauge(
+                "resyncing.groups",
+                "Groups that this node leads whose resync is unfinished, whatever their protection",
+                sample -> sample.countGroups(SampleGauges::hasUnfinishedResync));
+        registerGauge(
                 "resync.remaining.bytes",
-                "Data that the current deltas of resyncing groups have yet to send",
-                sample -> sample.sumOverGroups(
-                        group -> group.protection() == Protection.RESYNCING ? group.remainingBytes() : 0));
+                "Data that those groups have yet to send",
+                sample -> sample.sumOverGroups(SampleGauges::computeResyncRemainingBytes));
         registerGauge(
                 "peer.branch.remaining.bytes",
                 "Data of split groups that the peer region lacks",
@@ -175,10 +179,28 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
         return group.protection() == Protection.SPLIT ? requireNonNullElse(group.ageSeconds(), 0.0) : 0;
     }
 
+    /** The survivor reports a resync. The other side does too while the survivor is silent, which may be lost or unaware of it. */
+    private static boolean hasUnfinishedResync(Status group) {
+        PeerStatus peer = group.peer();
+        boolean isSender = group.state() != CustodyState.STANDBY;
+        return peer != null && peer.isResyncing() && (isSender || !peer.reachable());
+    }
+
+    /** A blocked resync has no delta, and all its changes bound what remains. */
+    private static double computeResyncRemainingBytes(Status group) {
+        if (group.state() == CustodyState.STANDBY || !hasUnfinishedResync(group)) {
+            return 0;
+        }
+        return group.remainingBytes() > 0 || group.protection() == Protection.RESYNCING
+                ? group.remainingBytes()
+                : group.divergedDataBytes();
+    }
+
     /** Unmirrored writes of unknown age count as older than the RPO. */
     private static boolean breachesRpo(Status group) {
         if (group.ageSeconds() == null) {
-            return group.forkSnapshot() != null && group.divergedBytes() > 0;
+            return group.protection() == Protection.NO_COMMON_SNAPSHOT
+                    || (group.forkSnapshot() != null && group.divergedBytes() > 0);
         }
         return group.rpoMillis() != null && group.ageSeconds() * MILLIS_PER_SECOND > group.rpoMillis();
     }

@@ -3,6 +3,7 @@ package dev.custody.node.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.EnsembleHealth;
+import dev.custody.group.rpc.GroupReply.PeerStatus;
 import dev.custody.group.rpc.GroupReply.Status;
 import dev.custody.model.ClientEntries;
 import dev.custody.model.CustodyState;
@@ -15,6 +16,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,21 +31,61 @@ final class SampleGaugesTest {
             """)
     void boundsAnUnknownBranchAgeByTheAgeSinceTheFork(
             Protection protection, Double ageSeconds, Double branchAgeSeconds, double expectedSeconds) {
-        var sample = new NodeSample(
-                new NodeId("north-1", 1),
-                new EnsembleHealth(null, List.of()),
-                List.of(),
-                List.of(),
-                List.of(createStatus(protection, ageSeconds, branchAgeSeconds)));
-        var registry = new SimpleMeterRegistry();
+        Status status =
+                createStatus(protection, ageSeconds, branchAgeSeconds, CustodyState.ACTIVE, new UUID(0, 1), null);
 
-        new SampleGauges(registry, () -> sample).registerGroupGauges();
-
-        assertThat(registry.get("custody.peer.branch.max.age.seconds").gauge().value())
-                .isEqualTo(expectedSeconds);
+        assertThat(readGauge("custody.peer.branch.max.age.seconds", status)).isEqualTo(expectedSeconds);
     }
 
-    private static Status createStatus(Protection protection, Double ageSeconds, Double branchAgeSeconds) {
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # state, protection, isResyncing, isPeerReachable, expectedGroupCount, expectedBytes
+            ACTIVE,  RESYNCING,        true,  true,  1, 0
+            ACTIVE,  PEER_UNREACHABLE, true,  false, 1, 4096
+            ACTIVE,  STANDBY_FULL,     true,  true,  1, 4096
+            ACTIVE,  PAUSED,           true,  true,  1, 4096
+            ACTIVE,  SOURCE_DAMAGED,   true,  true,  1, 4096
+            ACTIVE,  PEER_UNREACHABLE, false, false, 0, 0
+            STANDBY, RESYNCING,        true,  true,  0, 0
+            STANDBY, PEER_UNREACHABLE, true,  false, 1, 0
+            """)
+    void countsAResyncWhateverBlocksIt(
+            CustodyState state,
+            Protection protection,
+            boolean isResyncing,
+            boolean isPeerReachable,
+            double expectedGroupCount,
+            double expectedBytes) {
+        var peer = new PeerStatus(
+                isPeerReachable, CustodyState.STANDBY, 1, new UUID(0, 0), protection, false, false, null, isResyncing);
+        Status status = createStatus(protection, null, null, state, new UUID(0, 1), peer);
+
+        assertThat(readGauge("custody.resyncing.groups", status)).isEqualTo(expectedGroupCount);
+        assertThat(readGauge("custody.resync.remaining.bytes", status)).isEqualTo(expectedBytes);
+    }
+
+    @Test
+    void countsAGroupWithoutCommonSnapshotAsBreached() {
+        Status status = createStatus(Protection.NO_COMMON_SNAPSHOT, null, null, CustodyState.ACTIVE, null, null);
+
+        assertThat(readGauge("custody.rpo.breached.groups", status)).isOne();
+    }
+
+    private static double readGauge(String name, Status status) {
+        var sample = new NodeSample(
+                new NodeId("north-1", 1), new EnsembleHealth(null, List.of()), List.of(), List.of(), List.of(status));
+        var registry = new SimpleMeterRegistry();
+        new SampleGauges(registry, () -> sample).registerGroupGauges();
+        return registry.get(name).gauge().value();
+    }
+
+    private static Status createStatus(
+            Protection protection,
+            Double ageSeconds,
+            Double branchAgeSeconds,
+            CustodyState state,
+            UUID forkSnapshot,
+            PeerStatus peer) {
         return new Status(
                 "orders",
                 List.of(),
@@ -51,7 +93,7 @@ final class SampleGaugesTest {
                 5,
                 Map.of(),
                 60_000L,
-                CustodyState.ACTIVE,
+                state,
                 1,
                 protection == Protection.SPLIT,
                 protection,
@@ -62,8 +104,8 @@ final class SampleGaugesTest {
                 null,
                 4096,
                 4096,
-                new UUID(0, 1),
-                null,
+                forkSnapshot,
+                peer,
                 0,
                 List.of(),
                 List.of(),
