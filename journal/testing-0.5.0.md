@@ -26,24 +26,22 @@ that it was made for. Plain use broke it: a migration's source that reconnects, 
 Three attackers found 13 bugs, of which 7 were regressions. These held: one rolling upgrade from 0.4.0, with 10,097 checked writes and rebuilds on both releases, and a byte-checked fuzz
 of restores, disk changes and failovers without node faults. Not attacked: the fixes of access control, of recovery, of thin disks, small reads and log gaps, the later fixes of managed servers, and the fixes of the attackers' finds.
 
-A second model reviewed the changed tests of five areas. Three of the writers' tests were weaker than before, and were tightened again; `Operator` still trusts a refusal's message. Two are still to be tightened:
+A second model reviewed the changed tests of five areas. Three of the writers' tests were weaker than before, and were tightened again, as were these:
 
-- `PointReader.awaitExpiry` excuses any point with an expiry over 3 hours, so a leaked claim passes. It should excuse only a point whose connection failed.
-- `DiskLifecycleSimulation` excuses the removal of any unwritten `from:` disk without a backup. It should use the layout's list of incomplete disks.
+- `PointReader.awaitExpiry` excused any claimed point, so a leaked claim passed. It now excuses those whose read failed, and one more for a node that dies just after a read.
+- `DiskLifecycleSimulation` excused the removal of any unwritten `from:` disk without a backup. The copy must now also be incomplete.
+- The simulator's `Operator` forced a clear on the product's word. It now needs its own record of an open connection.
+- `DiskSet` excused `STALE_CLIENTS` whenever the product awaited a confirmation. Two of the region's nodes must now have crashed. A handle that attached before a clear stays excused, as the fix requires.
+- `YamlFilesTest` and `SupportBundleTest` cover the unquoted numbers and the bundle's redaction, which `GroupFileValidatorTest` and `SupportBundleIT` no longer reach.
+- The adapted `restore_as_group_drops_start_after` and `fenced_server_takes_handover` now accept only the expected outcome and refusal.
 
-The adapted `region_recover_skips_added_node` proves less than the original, because its operator names the missing node. The original still fails. A further model read the remaining changes. `CredentialDirectoryTest` and `NodeTlsTest` are as strict as before. These are not, and are still to be tightened unless marked as intended:
+The adapted `region_recover_skips_added_node` proves less than the original, because its operator names the missing node. The original still fails. A further model read the remaining changes. `CredentialDirectoryTest` and `NodeTlsTest` are as strict as before. These are weaker by intent:
 
 | Test | What can now pass |
 |---|---|
-| The simulator's `DiskSet` | `STALE_CLIENTS` for the whole life of a handle that attached before a clear, and whenever the product itself awaits a confirmation, even wrongly |
-| The simulator's `Operator` | A clear that wrongly reports a connected client for good |
-| `GroupFileValidatorTest` | A group file's unquoted numbers being refused. They were accepted through `YamlFiles` in one run, but no test of that was kept |
-| `SupportBundleIT` | A failure of the bundle's own redaction of audit events, because the events no longer hold passwords |
-| `CrashRecoveryIT` (intended) | The refusal of the survivor's clients without `@EPOCH` |
-| `StateLimitsTest` (intended) | The refusal of new groups at five eighths of the budget |
-| `HandoverTargetsTest` (intended; a known issue) | A cold start that has read the first 512 bytes before the source overwrites them |
-| Adapted `restore_as_group_drops_start_after` | Any failure of the restore after it has created the group |
-| Adapted `fenced_server_takes_handover` | Any error of the last attach |
+| `CrashRecoveryIT` | The refusal of the survivor's clients without `@EPOCH` |
+| `StateLimitsTest` | The refusal of new groups at five eighths of the budget |
+| `HandoverTargetsTest` (a known issue) | A cold start that has read the first 512 bytes before the source overwrites them |
 
 Running only the tests near a change let nine cases break unseen until the first full run. Three of them were a real regression.
 

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What {@code region recover}, {@code group recover} and old media do to copies that they pass over. */
 class RecoveryTest extends GroupFixture {
@@ -96,6 +97,21 @@ class RecoveryTest extends GroupFixture {
 
         startNodes("n5");
         assertGroupConvergesWith(8);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no answering node has a trace of the omitted one", withExceptions = AssertionError.class)
+    void waitsForAddedNodeThatTheOperatorOmits() {
+        List<Placement> catalogBackup = moveToSpareNodes();
+        cutPower("n3", "n4", "n5");
+        region.getCatalog().recoverRegion(catalogBackup);
+        region.getCatalog().forgetNode("n5");
+        wipeNodes("n3", "n4");
+        startNodes("n1", "n2");
+
+        region.getCatalog().confirmNodes(List.of());
+
+        assertGroupStallsForSeconds(20);
     }
 
     @Test

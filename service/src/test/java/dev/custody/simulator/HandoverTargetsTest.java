@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only the real target of an external handover takes the disks, and only while that handover lasts. */
 final class HandoverTargetsTest {
@@ -89,6 +90,23 @@ final class HandoverTargetsTest {
 
         assertThat(target.writeByte(4096)).isNull();
         assertThat(source.writeByte(4096)).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until its first write, a cold start sends the same requests as a migration's target",
+            withExceptions = AssertionError.class)
+    void coldStartOfAQcow2GuestFencesTheSourceBeforeThatChangesWhatItHasRead() {
+        ClientConnection source = connectDisk(0, "@1/7");
+        source.writeData(0, new byte[] {'Q', 'F', 'I', (byte) 0xfb});
+        declareHandover(1, null);
+        ClientConnection coldStart = connectDisk(1, "@1/8");
+        coldStart.readRange(0, 112);
+        coldStart.readByte(4096);
+
+        assertThat(source.writeByte(4096) != null || coldStart.writeByte(4096) != null)
+                .as("one of the two writes is refused")
+                .isTrue();
     }
 
     @Test
