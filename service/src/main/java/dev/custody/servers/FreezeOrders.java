@@ -5,6 +5,7 @@ import dev.custody.model.ServerSpec;
 import dev.custody.runtime.EventLoop;
 import dev.custody.servers.ServerMessage.FreezeAnswer;
 import dev.custody.servers.ServerMessage.FreezeOrder;
+import dev.custody.servers.ServerMessage.FreezeQuery;
 import dev.custody.servers.ServerMessage.ThawOrder;
 import dev.custody.transport.Network;
 import java.util.HashMap;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks hosts to freeze servers, and carries out such orders. No message is resent: a lost one costs a timeout. */
 final class FreezeOrders {
+    private static final String NOT_RUNNING = "it is not running, or is stopping or migrating";
+
     private final EventLoop loop;
     private final Network network;
     private final HostCommands commands;
@@ -38,6 +41,22 @@ final class FreezeOrders {
         };
     }
 
+    Runnable predictFreeze(String host, UUID groupId, String serverName, Consumer<@Nullable String> callback) {
+        long orderId = loop.getRandom().nextLong();
+        callbacksByOrderId.put(orderId, callback);
+        network.send(host, new FreezeQuery(orderId, groupId, serverName));
+        return () -> callbacksByOrderId.remove(orderId);
+    }
+
+    /** {@code server} is null unless this host knows it. */
+    void answerQuery(String senderName, FreezeQuery query, @Nullable HostedServer server) {
+        ServerInstance instance = server == null ? null : server.findFreezableInstance();
+        network.send(
+                senderName,
+                new FreezeAnswer(
+                        query.orderId(), instance == null ? NOT_RUNNING : commands.findFreezeObstacle(instance)));
+    }
+
     void handleAnswer(FreezeAnswer answer) {
         Consumer<@Nullable String> callback = callbacksByOrderId.remove(answer.orderId());
         if (callback != null) {
@@ -50,8 +69,7 @@ final class FreezeOrders {
         var thawSignal = new CompletableFuture<@Nullable Void>();
         ServerInstance instance = server == null ? null : server.findFreezableInstance();
         if (server == null || instance == null) {
-            network.send(
-                    senderName, new FreezeAnswer(order.orderId(), "it is not running, or is stopping or migrating"));
+            network.send(senderName, new FreezeAnswer(order.orderId(), NOT_RUNNING));
         } else if (thawSignalsByOrderId.putIfAbsent(order.orderId(), thawSignal) == null) {
             server.recordFreeze(thawSignal);
             loop.schedule(ServerSupervisor.FREEZE_TIMEOUT, () -> thawServer(order.orderId()));

@@ -16,6 +16,10 @@ public interface HostCommands extends Hooks {
     /** Completes as {@link #runHook} does. */
     CompletableFuture<Optional<String>> runProbe(ServerInstance instance, ServerSpec server);
 
+    /** Returns why {@link #freezeServer} would fail without running a command, or null. */
+    @Nullable
+    String findFreezeObstacle(ServerInstance instance);
+
     /** Completes as {@link #runHook} does. The server stays frozen until {@code thawSignal} completes, or until a timeout. */
     CompletableFuture<Optional<String>> freezeServer(
             ServerInstance instance, ServerSpec server, CompletableFuture<?> thawSignal);

@@ -169,6 +169,13 @@ public sealed interface ServerMessage extends Message {
             @Wire(2) UUID groupId,
             @Wire(3) ServerSpec server) implements ServerMessage {}
 
+    /** Asks for the {@link FreezeAnswer} that an order would get if the freeze command succeeded. Sent from feature level 2. */
+    @Wire(345)
+    record FreezeQuery(
+            @Wire(1) long orderId,
+            @Wire(2) UUID groupId,
+            @Wire(3) String serverName) implements ServerMessage {}
+
     /** {@code failure} is null if the server is frozen. */
     @Wire(343)
     record FreezeAnswer(

@@ -145,6 +145,11 @@ public final class ShardSupervisor implements ServerSupervisor {
         return freezeOrders.freezeServer(host, groupId, server, callback);
     }
 
+    @Override
+    public Runnable predictFreeze(String host, UUID groupId, String serverName, Consumer<@Nullable String> callback) {
+        return freezeOrders.predictFreeze(host, groupId, serverName, callback);
+    }
+
     private void handleMessage(NodeId sender, ServerMessage message) {
         switch (message) {
             case ServerDirective directive ->
@@ -157,6 +162,11 @@ public final class ShardSupervisor implements ServerSupervisor {
                         sender.name(),
                         order,
                         group == null ? null : group.findServer(order.server().name()));
+            }
+            case ServerMessage.FreezeQuery query -> {
+                HostedGroup group = hostedGroups.get(query.groupId());
+                freezeOrders.answerQuery(
+                        sender.name(), query, group == null ? null : group.findServer(query.serverName()));
             }
             case ServerMessage.FreezeAnswer answer -> freezeOrders.handleAnswer(answer);
             case ServerMessage.ThawOrder order -> freezeOrders.thawServer(order.orderId());

@@ -22,6 +22,7 @@ public final class FakeCommands implements HostCommands {
             () -> CompletableFuture.completedFuture(Optional.empty());
     public BiFunction<ServerInstance, CompletableFuture<?>, CompletableFuture<Optional<String>>> freezeResult =
             (_, _) -> CompletableFuture.completedFuture(Optional.empty());
+    public String freezeObstacle;
     public boolean hangsProbes;
 
     /** Those of the last probe or freeze. */
@@ -41,6 +42,11 @@ public final class FakeCommands implements HostCommands {
                 ? new CompletableFuture<>()
                 : CompletableFuture.completedFuture(
                         isReady.test(instance) ? Optional.empty() : Optional.of("exit code 1"));
+    }
+
+    @Override
+    public String findFreezeObstacle(ServerInstance instance) {
+        return freezeObstacle;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.custody.simulator;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.mirror.MirrorMessage;
 import dev.custody.model.Backup;
@@ -91,6 +92,24 @@ class QuiescedPointTest {
         assertThat(result.message()).contains("server slow", expectedMessage);
         assertThat(listPoints(north)).singleElement().returns(false, Backup::quiesced);
         assertThat(freezes).hasSize(2).allMatch(freeze -> freeze.thawMillis().isDone());
+    }
+
+    @ParameterizedTest
+    @CsvSource({", DONE", "driver has no freeze_command, FAILED"})
+    void dryRunAsksHostsAndFreezesNothing(String obstacle, Outcome expectedOutcome) {
+        hosts.values().forEach(host -> host.commands.freezeObstacle = obstacle);
+        GroupReply.Status status = north.awaitStatus(GROUP_NAME);
+        var attempt = new GroupRequest.Attempt(
+                "dry-run", 1, status.term(), status.epoch(), status.requestRecordCount(), "ann", true);
+        JobTarget target = JobTarget.describeRecoveryPoint(null, false, true);
+
+        CommandResult result = north.awaitReply(
+                        GROUP_NAME, new GroupRequest.Change(attempt, JobAction.CREATE_BACKUP, target))
+                .result();
+
+        assertThat(result.outcome()).as("%s", result).isEqualTo(expectedOutcome);
+        assertThat(freezes).isEmpty();
+        assertThat(listPoints(north)).isEmpty();
     }
 
     @Test

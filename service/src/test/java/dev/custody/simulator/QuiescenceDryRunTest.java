@@ -10,15 +10,11 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.RefusalReason;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class QuiescenceDryRunTest {
     private final PairFixture pair = new PairFixture();
 
     @Test
-    @ExpectedToFail(
-            value = "a dry run skips the freeze together with its checks",
-            withExceptions = AssertionError.class)
     void predictsThatServerCannotBeFrozen() {
         JobTarget target = JobTarget.describeRecoveryPoint(null, true, true);
         GroupReply.Status status = pair.north.awaitStatus(GROUP_NAME);

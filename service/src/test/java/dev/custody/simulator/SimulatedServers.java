@@ -72,6 +72,11 @@ record SimulatedServers(EventLoop loop, Supplier<List<RegionHosts.Host>> hosts) 
     }
 
     @Override
+    public Runnable predictFreeze(String host, UUID groupId, String serverName, Consumer<String> callback) {
+        return () -> {};
+    }
+
+    @Override
     public void readLogs(String host, String groupName, String serverName, Consumer<ServerLogs> callback) {
         callback.accept(null);
     }

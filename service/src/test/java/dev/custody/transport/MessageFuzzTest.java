@@ -135,6 +135,7 @@ final class MessageFuzzTest {
                         new MirrorMessage.PlainChunkRequest(id, id, 1),
                         new MirrorMessage.QueryReceipt(id),
                         new ServerMessage.FreezeOrder(1, id, server),
+                        new ServerMessage.FreezeQuery(1, id, "db"),
                         new ServerMessage.FreezeAnswer(1, "exit code 1"),
                         new ServerMessage.ThawOrder(1),
                         new MirrorMessage.LeaseGrant(new MirrorMessage.LeaseRequest(id, 1, 1)),

@@ -7,6 +7,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.ServerSupervisor;
 import dev.custody.group.state.Handover;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus;
 import dev.custody.model.ServerSpec;
@@ -49,13 +50,17 @@ final class GroupFreeze {
         spec = getSpec();
     }
 
-    void startFreeze(ServerControl servers, WriteRestriction restriction) {
+    /** A dry run freezes nothing, and asks the hosts whether they could. A host of release 0.4.0 cannot be asked. */
+    void startFreeze(ServerControl servers, WriteRestriction restriction, boolean isDryRun) {
         for (ServerSpec server : spec.servers()) {
             String obstacle = findObstacle(server, servers.getHost(server, context.getProposed()), restriction);
             failuresByServer.put(server.name(), requireNonNullElse(obstacle, "its freeze timed out"));
-            if (obstacle == null) {
+            if (obstacle == null && isDryRun && context.getRegions().featureLevel() < FeatureLevels.SECOND) {
+                failuresByServer.remove(server.name());
+            } else if (obstacle == null) {
                 pendingCount++;
-                thaws.add(servers.freezeServer(server, failure -> recordAnswer(server.name(), failure)));
+                Consumer<@Nullable String> callback = failure -> recordAnswer(server.name(), failure);
+                thaws.add(isDryRun ? servers.predictFreeze(server, callback) : servers.freezeServer(server, callback));
             }
         }
         context.getLoop().schedule(pendingCount == 0 ? Duration.ZERO : LEASE, this::endFreeze);

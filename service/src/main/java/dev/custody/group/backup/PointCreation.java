@@ -56,7 +56,7 @@ public final class PointCreation {
 
         @Override
         public void execute(AttemptRun run) {
-            if (!quiesce || run.attempt().dryRun()) {
+            if (!quiesce) {
                 creation.logManualPoint(run, this, null);
                 return;
             }
@@ -65,7 +65,10 @@ public final class PointCreation {
                             creation.logManualPoint(run, this, failure);
                         }
                     })
-                    .startFreeze(creation.servers, creation.lag.computeRestriction());
+                    .startFreeze(
+                            creation.servers,
+                            creation.lag.computeRestriction(),
+                            run.attempt().dryRun());
         }
     }
 
@@ -141,7 +144,7 @@ public final class PointCreation {
                         logScheduledPoint(failure == null);
                     }
                 })
-                .startFreeze(servers, lag.computeRestriction());
+                .startFreeze(servers, lag.computeRestriction(), false);
     }
 
     private boolean isScheduledPointAllowed() {

@@ -344,6 +344,12 @@ public final class ServerControl {
         return supervisor.freezeServer(getHost(server, context.getCommitted()), context.getGroupId(), server, callback);
     }
 
+    /** See {@link ServerSupervisor#predictFreeze}. */
+    public Runnable predictFreeze(ServerSpec server, Consumer<@Nullable String> callback) {
+        return supervisor.predictFreeze(
+                getHost(server, context.getCommitted()), context.getGroupId(), server.name(), callback);
+    }
+
     /** See {@link ServerSupervisor#findRestartReason}. */
     public @Nullable String findRestartReason(String host, String serverName) {
         return supervisor.findRestartReason(context.getGroupId(), host, serverName);

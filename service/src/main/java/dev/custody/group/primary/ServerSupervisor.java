@@ -134,6 +134,9 @@ public interface ServerSupervisor {
     /** Calls back at most once: with null if the server is frozen, and otherwise with the reason. Running the result thaws it. */
     Runnable freezeServer(String host, UUID groupId, ServerSpec server, Consumer<@Nullable String> callback);
 
+    /** Like {@link #freezeServer}, but runs no command. Running the result discards the callback. It needs feature level 2. */
+    Runnable predictFreeze(String host, UUID groupId, String serverName, Consumer<@Nullable String> callback);
+
     /** Calls back with null if {@code host} does not answer, or cannot read them. */
     void readLogs(String host, String groupName, String serverName, Consumer<@Nullable ServerLogs> callback);
 }

@@ -72,12 +72,20 @@ public final class ProcessCommands implements HostCommands {
     }
 
     @Override
+    public @Nullable String findFreezeObstacle(ServerInstance instance) {
+        return freezesByDriver.get().containsKey(instance.driverName()) ? null : describeMissingFreeze(instance);
+    }
+
+    private static String describeMissingFreeze(ServerInstance instance) {
+        return "driver %s has no freeze_command".formatted(instance.driverName());
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> freezeServer(
             ServerInstance instance, ServerSpec server, CompletableFuture<?> thawSignal) {
         FreezeDefinition definition = freezesByDriver.get().get(instance.driverName());
         if (definition == null) {
-            return CompletableFuture.completedFuture(
-                    Optional.of("driver %s has no freeze_command".formatted(instance.driverName())));
+            return CompletableFuture.completedFuture(Optional.of(describeMissingFreeze(instance)));
         }
         var result = new CompletableFuture<Optional<String>>();
         Thread.startVirtualThread(() -> new FreezeProcess(
