@@ -1,7 +1,13 @@
-# A decomposed accent in a selector finds no backup (open)
+# A decomposed accent in a selector finds no backup
 
-Found by a model tester of 0.4.0, with `backup_selector_misses_decomposed_label`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `backup_selector_misses_decomposed_label`.
 
-**Cause,** according to the tester. `BackupSelection.matchesBackup` does not normalize labels as the selection of groups does.
+**Symptom.** A selector with a combining accent matched the group and none of its backups.
 
-**Test.** `BackupSelectorTest`, expected to fail.
+**Cause.** The backups' selection compared the raw values.
+
+**Fix.** Both selections use `Labels.containsLabels`.
+
+**Test.** `BackupSelectorTest.matchesLabelWithDecomposedAccent`.
+
+**Cost.** None.

@@ -1,7 +1,13 @@
-# `report rto` is complete despite a silent region (open)
+# `report rto` is complete despite a silent region
 
-Found by a model tester of 0.4.0, with `rto_report_omits_silent_region`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `rto_report_omits_silent_region`.
 
-**Cause,** according to the tester. Except for a failover, one region's part is taken for the whole job.
+**Symptom.** The report of a drill in both regions had one region's groups, no warning in its document, and exit code 0.
 
-**Test.** `SilentRegionExitCodeTest`, expected to fail.
+**Cause.** Except for a failover, one region's job counted as the whole request.
+
+**Fix.** The report is incomplete if a part needs the other region's, or a plan has further rows. If no region that answers has a record, the exit code is 4, and the message no longer denies the request.
+
+**Test.** `SilentRegionExitCodeTest.rtoReportOfDrillReportsSilentRegion`.
+
+**Cost.** None.

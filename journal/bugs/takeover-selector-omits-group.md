@@ -1,7 +1,13 @@
-# A takeover or drill by selector skips a newly labelled group (open)
+# A takeover or drill by selector skips a newly labelled group
 
-Found by a model tester of 0.4.0, with `takeover_selector_omits_group`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `takeover_selector_omits_group`.
 
-**Cause,** according to the tester. The standby matches its own, older labels, and the command does not compare the regions.
+**Symptom.** A group was labelled while its mirror was paused. `takeover --selector` and `drill start --selector` left it out, and exited with 0.
 
-**Test.** `UnmirroredLabelTest`, expected to fail.
+**Cause.** The standby matched its own, older labels, and nothing compared the regions.
+
+**Fix.** `SelectionCheck` lists both regions' groups for every job with a selector, and for `--all` in a takeover or a drill. `JobCommand.runAndReport`, which every job passes, names each group that matches in one region and lacks a row, and exits with 4.
+
+**Test.** `UnmirroredLabelTest`.
+
+**Cost.** A takeover never waits for the listing before its job, and at most 5 s after it. If the other region is lost or slower, the command can only warn, and exits with the job's result.

@@ -13,6 +13,7 @@ import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.Backup;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,6 +30,14 @@ import java.util.stream.Stream;
 record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
     /** Lists the matches of {@code selection}, and its confirmed backups. */
     BackupList listBackups(List<GroupFinder.FoundGroup> groups, BackupSelection selection, Duration timeout) {
+        return listBackups(groups, selection, selection::matchesBackup, timeout);
+    }
+
+    private BackupList listBackups(
+            List<GroupFinder.FoundGroup> groups,
+            BackupSelection selection,
+            Predicate<BackupView> isMatch,
+            Duration timeout) {
         boolean includesScheduled = selection.cause() == Backup.Cause.SCHEDULE;
         Set<String> confirmedIds = Objects.requireNonNullElse(selection.confirmedIds(), Set.of());
         Map<String, List<String>> idsByGroupName = selection.ids().stream()
@@ -61,7 +71,7 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                                         region.getName())
                                 .stream()
                                 .sorted(Comparator.comparingLong(BackupView::epoch)))
-                .filter(backup -> selection.matchesBackup(backup) || confirmedIds.contains(backup.id()))
+                .filter(backup -> isMatch.test(backup) || confirmedIds.contains(backup.id()))
                 .toList();
         return new BackupList(
                 region.getName(),
@@ -71,20 +81,29 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
 
     /**
      * Returns a job's row for each selected backup, and a failed one for each group that did not answer and each match that is
-     * not confirmed or, for a deletion, rests on estimated labels. There may be none, because a client sends one selection to both regions. The empty job then keeps a retry from acting on later backups.
+     * not confirmed or rests on estimated labels. Only a copy and a hold without an end trust an estimate.
+     * There may be none, because a client sends one selection to both regions. The empty job then keeps a retry from acting on later backups.
      */
-    List<JobDefinition.Group> resolveJobRows(JobAction action, BackupSelection selection) {
+    List<JobDefinition.Group> resolveJobRows(JobAction action, JobTarget target, BackupSelection selection) {
         Set<String> confirmedIds = selection.confirmedIds();
         List<GroupFinder.FoundGroup> groups = finder.selectBackupOwnersForJob(omitSelector(selection.selectGroups()));
         Map<String, GroupFinder.FoundGroup> groupsByName =
                 groups.stream().collect(toMap(GroupFinder.FoundGroup::getName, group -> group));
-        BackupList list = listBackups(groups, selection, GroupCalls.COMMAND_TIMEOUT);
-        boolean needsCertainLabels =
-                action == JobAction.DELETE_BACKUP && !selection.selector().isEmpty();
+        // A backup that a hold or a copy misses stays unprotected, so a possible match gets a failed row.
+        boolean protectsBackups = action == JobAction.COPY_BACKUP || action == JobAction.HOLD_BACKUP;
+        BackupList list = listBackups(
+                groups,
+                selection,
+                protectsBackups ? selection::mayMatchBackup : selection::matchesBackup,
+                GroupCalls.COMMAND_TIMEOUT);
+        boolean isHarmless = protectsBackups && target.findHoldEndMillis(0) == null;
+        Predicate<BackupView> isUncertainMatch = backup -> !selection.selector().isEmpty()
+                && backup.groupLabelsEstimated()
+                && !(isHarmless && selection.matchesBackup(backup));
         return Stream.concat(
                         list.backups().stream()
                                 .map(backup -> (confirmedIds != null && !confirmedIds.contains(backup.id()))
-                                                || (needsCertainLabels && backup.groupLabelsEstimated())
+                                                || isUncertainMatch.test(backup)
                                         ? new JobDefinition.Group(backup.group(), null, 0, null, false, backup.id())
                                         : createRow(
                                                 backup,

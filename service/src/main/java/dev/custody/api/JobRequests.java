@@ -159,7 +159,12 @@ final class JobRequests {
         checkUse(action, "backups", request.backups() != null, Trait.ACCEPTS_BACKUPS);
         checkUse(action, "peer_epochs", request.peerEpochs() != null, Trait.STANDS_DOWN);
         Map<String, String> messages = request.confirmedMessages();
-        checkUse(action, "confirmed_messages", messages != null, JobAction.CLEAR_ATTACHMENTS);
+        checkUse(
+                action,
+                "confirmed_messages",
+                messages != null,
+                JobAction.CLEAR_ATTACHMENTS,
+                JobAction.RESTORE_IN_PLACE);
         if (messages != null
                 && messages.values().stream()
                         .anyMatch(message -> message == null || message.length() > MAX_MESSAGE_LENGTH)) {

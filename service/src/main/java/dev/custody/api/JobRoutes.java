@@ -115,14 +115,18 @@ final class JobRoutes {
         }
         JobSubmitter callSubmitter = createSubmitter(call);
         JobRequest takeovers = PlanSteps.findTakeoverStep(request, region.getName());
+        int takeoverAttempt = 1;
         if (takeovers != null) {
             // One scope covers both jobs, because a request is counted once.
             ChangeScope scope = PlanSteps.deriveScope(request);
             callSubmitter = new JobSubmitter(store, _ -> call.beginChange(scope), findRetryOperator(call));
             var _ = submitter.findMatchingJob(chooseKey(request, call), JobRequests.deriveParameters(request));
-            storeJob(takeovers, call, callSubmitter);
+            takeoverAttempt = storeJob(takeovers, call, callSubmitter).attempt();
         }
         Job job = storeJob(request, call, callSubmitter);
+        if (job.attempt() < takeoverAttempt) {
+            job = callSubmitter.raiseAttempt(job, takeoverAttempt);
+        }
         new ResyncPriorities(calls, submitter).applyAtSubmission(job, request.priority());
         return JobViews.describeJob(region.getName(), job, false);
     }
@@ -222,19 +226,21 @@ final class JobRoutes {
     private List<JobDefinition.Group> resolveGroups(JobRequest request) {
         checkRegionIsPresent(request);
         if (request.backups() != null) {
-            return backups.resolveJobRows(request.action(), request.backups());
+            return backups.resolveJobRows(request.action(), request.target(), request.backups());
         }
         List<PlanRow> plan = request.plan();
         if (plan == null) {
             var groups = finder.selectForAction(request.action(), request.target(), requireNonNull(request.groups()));
             return JobOrder.arrangeGroups(
-                    request.action(), applyClientView(request, describeGroups(groups.stream(), Map.of())));
+                    request.action(),
+                    applyClientView(request, describeGroups(request.action(), groups.stream(), Map.of())));
         }
         Map<String, PlannedCustody> preconditions = PlanSteps.listPreconditions(request, plan, region.getName());
         // Every row is looked up, so that the first job already fails if a later one would find an unknown name.
         return JobOrder.arrangeGroups(
                 request.action(),
                 describeGroups(
+                        request.action(),
                         finder.selectPlannedGroups(PlanRow.selectGroups(plan)).stream()
                                 .filter(group -> preconditions.containsKey(group.getName())),
                         preconditions));
@@ -259,10 +265,9 @@ final class JobRoutes {
     private List<JobDefinition.Group> applyClientView(JobRequest request, List<JobDefinition.Group> groups) {
         Map<String, @Nullable Long> confirmedGroups = request.confirmedGroups();
         Map<String, Long> peerEpochs = request.peerEpochs();
-        RegionPair pair = region.findRegionPair();
-        // A node of release 0.4.0 could not read such a job.
+        // A node of release 0.4.0 could not read such a job, which never leaves this region.
         Map<String, String> messages =
-                request.confirmedMessages() == null || pair == null || pair.featureLevel() < FeatureLevels.SECOND
+                request.confirmedMessages() == null || region.getIdentity().featureLevel() < FeatureLevels.SECOND
                         ? Map.of()
                         : request.confirmedMessages();
         return groups.stream()
@@ -276,7 +281,7 @@ final class JobRoutes {
 
     /** The controller dispatches groups in this order: by priority, then by name. */
     private static List<JobDefinition.Group> describeGroups(
-            Stream<GroupFinder.FoundGroup> groups, Map<String, PlannedCustody> preconditions) {
+            JobAction action, Stream<GroupFinder.FoundGroup> groups, Map<String, PlannedCustody> preconditions) {
         return groups.sorted(Comparator.comparingInt(JobRoutes::getPriority))
                 .map(group -> group.status() == null
                         ? new JobDefinition.Group(group.getName(), null, 0)
@@ -288,7 +293,8 @@ final class JobRoutes {
                                 !group.status().runningServers().isEmpty(),
                                 null,
                                 findNewerPeerEpoch(group.status()),
-                                group.status().splitBrainRisk(),
+                                group.status().splitBrainRisk()
+                                        || (action == JobAction.RESUME_MIRROR && group.mayBeSplitWithoutFlag()),
                                 group.status().startAfter(),
                                 null))
                 .toList();

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 /** What a restore in place changes in a group's servers and disks, besides the disks' content. */
 public record RestoreChanges(GroupSpec present, GroupSpec restored) {
     private static final int MAX_NAME_COUNT = 32;
+    private static final String PREFIX = "; the restore ";
 
     /** Returns a suffix for a message, such as "; the restore removes disk logs", or "" if nothing changes. */
     public String formatSuffix() {
@@ -27,7 +28,17 @@ public record RestoreChanges(GroupSpec present, GroupSpec restored) {
                 indexByName(restored.servers(), ServerSpec::name),
                 "changes",
                 changes);
-        return changes.isEmpty() ? "" : "; the restore " + String.join(", ", changes);
+        return changes.isEmpty() ? "" : PREFIX + String.join(", ", changes);
+    }
+
+    /** Returns whether {@code message} names exactly these changes. Its clauses are separated by semicolons. */
+    public boolean matchesMessage(String message) {
+        int startIndex = message.indexOf(PREFIX);
+        if (startIndex < 0) {
+            return formatSuffix().isEmpty();
+        }
+        int endIndex = message.indexOf(';', startIndex + 1);
+        return formatSuffix().equals(message.substring(startIndex, endIndex < 0 ? message.length() : endIndex));
     }
 
     private static <T> Map<String, T> indexByName(List<T> values, Function<T, String> getName) {

@@ -1606,8 +1606,9 @@ components:
           additionalProperties: {type: integer, format: int64}
         confirmed_messages:
           description: >-
-            For clear_attachments. The message of each group's dry run, as the operator has seen it. A new job refuses with
-            clients_attached a group in which it would clear other entries. It has no effect during an upgrade from 0.4.0
+            For clear_attachments and restore_in_place. The message of each group's dry run, as the operator has seen it. A new
+            job refuses a group with clients_attached if it would clear other entries, with no_recovery_point if target.at selects
+            another point, and with invalid_spec_change if it would change other disks or servers. It has no effect during an upgrade from 0.4.0
           type: [object, 'null']
           additionalProperties: {type: string}
     BackupSelection:

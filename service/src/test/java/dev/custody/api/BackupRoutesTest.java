@@ -246,12 +246,16 @@ class BackupRoutesTest {
                 api.post("/v1/backups/query?ignore_missing=true", selection, BackupList.class)
                         .backups()
                         .size(),
-                api.post(
+                api
+                        .post(
                                 "/v1/jobs",
                                 "{'request_id': '%s', 'action': 'hold_backup', 'backups': %s}"
                                         .formatted(labelValue, selection),
                                 JobView.class)
                         .results()
+                        .stream()
+                        .filter(result -> result.outcome() == Outcome.QUEUED)
+                        .toList()
                         .size());
     }
 

@@ -1,6 +1,7 @@
 package dev.custody.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.custody.api.model.JobView;
 import dev.custody.model.Backup;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupSelectorTest {
     private static final String BACKUP_ID = "orders.e1-0000002a";
@@ -18,9 +18,6 @@ class BackupSelectorTest {
     private final ApiFixture api = new ApiFixture();
 
     @Test
-    @ExpectedToFail(
-            value = "the selector is compared with the stored labels without normalization",
-            withExceptions = AssertionError.class)
     void matchesLabelWithDecomposedAccent() {
         String labels = "{'site': 'Zu\u0308rich'}";
         createBackup(labels, labels);
@@ -31,13 +28,21 @@ class BackupSelectorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a deletion distrusts estimated labels", withExceptions = AssertionError.class)
     void unholdsNoBackupByEstimatedLabels() {
         createBackup("{'env': 'prod'}", "{'env': 'test'}");
 
         assertThat(submitJob("unhold_backup", "{'env': 'test'}"))
                 .extracting(JobView.Result::outcome)
                 .doesNotContain(Outcome.QUEUED);
+    }
+
+    @Test
+    void namesBackupThatOnlyItsSealedLabelsMatch() {
+        createBackup("{'env': 'prod'}", "{'env': 'test'}");
+
+        assertThat(submitJob("hold_backup", "{'env': 'prod'}"))
+                .extracting(JobView.Result::backupId, JobView.Result::outcome)
+                .containsExactly(tuple(BACKUP_ID, Outcome.FAILED));
     }
 
     /** Like a backup of a release before 0.3.0, it does not record whether its group has been deleted since. */

@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlanRetryTest {
     private static final String PLAN = "[{'group': 'a', 'keep': 'north', 'regions':"
@@ -40,9 +39,6 @@ class PlanRetryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the resync job has no retryable row and stays at attempt 1, so the takeover gets attempt 2 again",
-            withExceptions = AssertionError.class)
     void retriesTakeoverAtThirdSubmission() {
         assertThat(applyPlan()).isEqualTo(Outcome.QUEUED);
     }

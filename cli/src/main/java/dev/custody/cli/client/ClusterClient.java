@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -53,6 +54,9 @@ public final class ClusterClient {
     private static final Duration SECOND_ANSWER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Map<String, ApiClient> regions = new LinkedHashMap<>();
+
+    /** The queries of {@link #checkPairing}, by region name. */
+    private final Map<String, CompletableFuture<RegionView>> pairingQueries = new ConcurrentHashMap<>();
 
     public ClusterClient(List<ApiClient> regionClients) {
         regionClients.forEach(client -> regions.put(client.getRegionName(), client));
@@ -120,9 +124,9 @@ public final class ClusterClient {
      * but a change may otherwise contact only one. Any other failure is left to the requests that follow.
      */
     public void checkPairing() {
-        List<CompletableFuture<RegionView>> views = regions.values().stream()
-                .map(client -> CompletableFuture.supplyAsync(client::getRegion, BackgroundTasks.EXECUTOR))
-                .toList();
+        regions.forEach((name, client) ->
+                pairingQueries.put(name, CompletableFuture.supplyAsync(client::getRegion, BackgroundTasks.EXECUTOR)));
+        Collection<CompletableFuture<RegionView>> views = pairingQueries.values();
         CompletableFuture<?> end =
                 CompletableFuture.allOf(views.toArray(CompletableFuture[]::new)).exceptionally(_ -> null);
         for (CompletableFuture<RegionView> view : views) {
@@ -137,6 +141,12 @@ public final class ClusterClient {
                 throw mismatch;
             }
         }
+    }
+
+    /** Returns whether the region has answered {@link #checkPairing} by now. A remedy does not wait again for one that has not. */
+    public boolean hasRegionAnswered(String regionName) {
+        CompletableFuture<RegionView> query = pairingQueries.get(regionName);
+        return query != null && query.state() == Future.State.SUCCESS;
     }
 
     /** Throws an {@link ApiException} if a region responds with an error, or if none answers. */

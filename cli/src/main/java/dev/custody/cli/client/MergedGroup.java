@@ -160,12 +160,6 @@ public record MergedGroup(
         return regions.isEmpty();
     }
 
-    /** Also true if the region did not answer for this group. */
-    public boolean mayBeFlaggedIn(String regionName) {
-        Side side = regions.get(regionName);
-        return side == null || side.splitBrainRisk();
-    }
-
     /** A split group has no standby, so it must not report 0, which means that the standby holds every write. */
     private static @Nullable Double findLargestPositive(
             List<GroupView.Status> statuses, Function<GroupView.Status, @Nullable Double> getSeconds) {

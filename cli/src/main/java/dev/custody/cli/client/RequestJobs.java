@@ -7,6 +7,7 @@ import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.PlanRow;
 import dev.custody.model.Names;
+import dev.custody.model.Outcome;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,7 +64,7 @@ public record RequestJobs(
                 : 0;
         Map<String, String> failures = new LinkedHashMap<>(answers.failures());
         answers.responses().forEach((regionName, job) -> {
-            if (job.isEmpty() && merged.action().mayRunInBothRegions()) {
+            if (job.isEmpty() && mayHavePeerPart(jobs)) {
                 cluster.getRegion(regionName)
                         .findJobExpiry(requestId)
                         .ifPresent(reason -> failures.put(regionName, reason));
@@ -109,7 +110,21 @@ public record RequestJobs(
 
     /** Returns whether a region that did not answer may have a part. {@link #missingGroupCount} covers plans. */
     public boolean mayHaveSilentPart() {
-        return !failures.isEmpty() && parts.getFirst().action().mayRunInBothRegions();
+        return !failures.isEmpty() && mayHavePeerPart(parts);
+    }
+
+    /** Returns whether a region that did not answer may still run a takeover of the plan. A done stand-down has followed its own. */
+    public boolean mayHaveSilentTakeover() {
+        return !failures.isEmpty()
+                && parts.getFirst().planGroupCount() != null
+                && parts.stream()
+                        .flatMap(part -> part.results().stream())
+                        .anyMatch(result -> result.outcome() != Outcome.DONE);
+    }
+
+    private static boolean mayHavePeerPart(List<JobView> parts) {
+        return parts.stream()
+                .anyMatch(part -> part.needsPeerPart() || part.action().mayRunInBothRegions());
     }
 
     public JobView mergeParts() {

@@ -3,11 +3,9 @@ package dev.custody.cli.commands;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
-import dev.custody.model.FeatureLevels;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,19 +39,9 @@ final class AttachmentClearCommand extends RoleJobCommand {
         }
     }
 
-    /** A region with a node of release 0.4.0 would reject the messages. */
     @Override
     JobRunner.Order restrictOrder(JobRunner.Order order, Collection<JobView> previews) {
-        if (!asksForConfirmation()) {
-            return order;
-        }
-        return order.withConfirmedMessages(previews.stream()
-                .filter(preview ->
-                        getClient().getRegion(preview.region()).getRegion().featureLevel() >= FeatureLevels.SECOND)
-                .collect(Collectors.toMap(
-                        JobView::region,
-                        preview -> preview.results().stream()
-                                .collect(Collectors.toMap(JobView.Result::group, JobView.Result::message)))));
+        return asksForConfirmation() ? confirmMessages(order, previews, _ -> true) : order;
     }
 
     private boolean asksForConfirmation() {

@@ -1,11 +1,14 @@
 package dev.custody.cli.commands;
 
+import dev.custody.api.model.BackupSelection;
 import dev.custody.cli.UnitConverters;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.NameLists;
 import dev.custody.model.Units;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -58,11 +61,18 @@ abstract class BackupHoldCommand extends BulkBackupCommand {
 
         @Override
         int runCommand(ClusterClient cluster) {
-            if (!end.equals(HoldEnd.NONE)) {
-                confirmChange(
-                        "Hold the selected backups? Nobody can end this hold early, or free their space meanwhile.");
-            }
             return setHold(cluster, JobAction.HOLD_BACKUP, end);
+        }
+
+        @Override
+        BackupSelection confirmSelection(BackupSelection selection, List<String> matchingIds) {
+            if (end.equals(HoldEnd.NONE) || changeOptions.confirmed || changeOptions.dryRun) {
+                return selection;
+            }
+            List<String> shownIds = matchingIds.stream().distinct().sorted().toList();
+            askForConfirmation("Hold %s (%s)? Nobody can end this hold early, or free their space meanwhile."
+                    .formatted(Formats.formatCount(shownIds.size(), "backup"), NameLists.abbreviateNames(shownIds)));
+            return selection.withConfirmedIds(shownIds);
         }
     }
 

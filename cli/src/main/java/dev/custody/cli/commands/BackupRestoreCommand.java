@@ -18,9 +18,11 @@ import dev.custody.model.Names;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RestoreChanges;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +44,9 @@ final class BackupRestoreCommand extends BackupJobCommand {
 
     @Mixin
     private RegionFilter regionFilter;
+
+    /** The changes of disks and servers that the prompt has named; null without a prompt. */
+    private @Nullable String shownChanges;
 
     /** A restore needs only a region that stores the backup. */
     @Override
@@ -94,8 +99,12 @@ final class BackupRestoreCommand extends BackupJobCommand {
         if (candidates.listRegions().size() > 1) {
             localCopy.ifPresent(copy -> checkNoBetterCopy(cluster, copy));
         }
+        checkChosenSide(side);
         confirmRestore(region);
         side.checkUnchanged(candidates);
+        if (shownChanges != null) {
+            checkChosenSide(side);
+        }
         return localCopy.isPresent()
                 ? restoreSide(candidates, side, region, order)
                 : restoreFromPeer(
@@ -107,7 +116,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
         confirmRestore(region);
         Optional<JobView> job = region.findJob(order.requestId()).filter(found -> found.state() != JobState.DONE);
         if (job.filter(JobView::finished).isPresent()) {
-            RestoreSide.chooseSide(candidates, getGroupName());
+            checkChosenSide(RestoreSide.chooseSide(candidates, getGroupName()));
         }
         return job.flatMap(found -> found.results().stream().findFirst())
                 .map(JobView.Result::epoch)
@@ -116,10 +125,23 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 .orElseGet(() -> runRestore(region, order));
     }
 
+    private void checkChosenSide(RestoreSide side) {
+        if (regionFilter.isRegionChosen() && side.regionName() != null) {
+            RestoreSide.checkChosenSides(getClient(), side.regionName(), List.of(side.groupName()));
+        }
+    }
+
     private void confirmRestore(ApiClient region) {
         if (!changeOptions.confirmed && !changeOptions.dryRun) {
+            shownChanges = describeChanges(region);
             confirmChange("Stop the servers of %s in %s, and replace its disks with backup %s%s?"
-                    .formatted(getGroupName(), region.getRegionName(), backupId, describeChanges(region)));
+                    .formatted(getGroupName(), region.getRegionName(), backupId, shownChanges));
+            if (!shownChanges.equals(describeChanges(region))) {
+                throw new CommandException(
+                        ExitCode.REFUSED,
+                        "nothing was restored: the disks or servers of %s changed after they were shown. Next: repeat this command"
+                                .formatted(getGroupName()));
+            }
         }
     }
 
@@ -135,10 +157,15 @@ final class BackupRestoreCommand extends BackupJobCommand {
 
     /** A side that has superseded its peer restores during a cut too. Only this command can then see a takeover that overlaps the job. */
     private int restoreSide(ClusterClient candidates, RestoreSide side, ApiClient region, JobRunner.Order order) {
-        int exitCode = runRestore(region, side.restrictOrder(order));
+        JobRunner.Order confirmedOrder = side.restrictOrder(order);
+        if (shownChanges != null && acceptsConfirmedMessages(region.getRegionName())) {
+            confirmedOrder = confirmedOrder.withConfirmedMessages(
+                    Map.of(region.getRegionName(), Map.of(getGroupName(), shownChanges)));
+        }
+        int exitCode = runRestore(region, confirmedOrder);
         boolean hasRestored = !order.dryRun() && (exitCode == ExitCode.DONE || exitCode == ExitCode.ERROR);
-        if (hasRestored && side.hasPeerTakenOver(candidates)) {
-            String peerName = candidates.getPeerOf(region.getRegionName()).getRegionName();
+        String peerName = getClient().getPeerOf(region.getRegionName()).getRegionName();
+        if (hasRestored && side.hasPeerTakenOver(getClient().hasRegionAnswered(peerName) ? getClient() : candidates)) {
             output.printWarning(
                     "%1$s took %2$s over during the restore, and may now have the lower epoch. Next: custody group show %2$s; to keep that side, custody takeover %2$s --region %1$s before the resync"
                             .formatted(peerName, getGroupName()));

@@ -33,8 +33,14 @@ abstract class BulkBackupCommand extends BackupJobCommand {
             ClusterClient answeredRegions = regions.restrictToAnsweredRegions(previews);
             selectionOptions.reportDisputedGroups(answeredRegions, this::reportIncomplete);
             selectionOptions.checkMatches(listBackupIds(previews), previews);
-            return runAndReport(answeredRegions.listRegions(), order, getDeadline(), FollowUp.NONE);
+            JobRunner.Order confirmedOrder = order.withBackups(confirmSelection(selection, listBackupIds(previews)));
+            return runAndReport(answeredRegions.listRegions(), confirmedOrder, getDeadline(), FollowUp.NONE);
         });
+    }
+
+    /** Returns the selection to submit. {@code matchingIds} has an entry for each copy. */
+    BackupSelection confirmSelection(BackupSelection selection, List<String> matchingIds) {
+        return selection;
     }
 
     /** Reports the regions and groups that did not answer. */

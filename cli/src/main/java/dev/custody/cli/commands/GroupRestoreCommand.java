@@ -12,6 +12,7 @@ import dev.custody.cli.client.RegionResponses;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,6 +20,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -71,6 +74,38 @@ final class GroupRestoreCommand extends RoleJobCommand {
             options.checkNameFreeInPeer(cluster, holder, order.requestId());
             return runAndReport(List.of(holder), order, getDeadline(), FollowUp.NONE);
         });
+    }
+
+    /** A row that was shown as refused must not be restored either, unless a retry shows its point first. */
+    @Override
+    JobRunner.Order restrictOrder(JobRunner.Order order, Collection<JobView> previews) {
+        return changeOptions.dryRun
+                ? order
+                : confirmMessages(
+                        order,
+                        previews,
+                        result -> result.outcome() == Outcome.DONE
+                                || (!changeOptions.confirmed
+                                        && result.reason() != null
+                                        && !result.reason().isRetryable()));
+    }
+
+    /** With {@code --region}, no preview shows a takeover in the other region. A repeat leaves the finished groups alone. */
+    @Override
+    void checkPreviews(Collection<JobView> previews) {
+        if (!regionFilter.isRegionChosen()) {
+            return;
+        }
+        for (JobView preview : previews) {
+            Set<String> groupNames = new TreeSet<>(new JobReport(preview).listDoneNames());
+            getClient().getRegion(preview.region()).findJob(preview.requestId()).stream()
+                    .flatMap(job -> job.results().stream())
+                    .filter(result -> result.outcome().mayTakeEffect())
+                    .forEach(result -> groupNames.remove(result.group()));
+            if (!groupNames.isEmpty()) {
+                RestoreSide.checkChosenSides(getClient(), preview.region(), List.copyOf(groupNames));
+            }
+        }
     }
 
     /** During a cut, only this command can see that a group has two sides. */

@@ -25,6 +25,9 @@ final class JobCancelCommand extends ClusterCommand {
         JobView job = jobs.mergeParts();
         if (jobs.mayHaveSilentPart()) {
             reportIncomplete("nothing is cancelled in the region that did not answer");
+        } else if (jobs.mayHaveSilentTakeover()) {
+            reportIncomplete(
+                    "the plan's takeovers are not cancelled in the region that did not answer; repeat this command once it answers");
         } else if (job.finished() && !new JobReport(job).hasRetryableGroup()) {
             output.printWarning(
                     job.state() == JobState.RUNNING

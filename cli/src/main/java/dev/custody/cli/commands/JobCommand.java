@@ -4,6 +4,7 @@ import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.JobState;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.PlanRow;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
@@ -14,6 +15,8 @@ import dev.custody.cli.client.IncompleteException;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.client.MergedGroup;
 import dev.custody.cli.client.RequestIdCheck;
+import dev.custody.cli.client.SelectionCheck;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.NameLists;
@@ -24,10 +27,12 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -37,8 +42,8 @@ abstract class JobCommand extends ClusterCommand {
     @Mixin
     ChangeOptions changeOptions;
 
-    private Set<String> confirmedNames = Set.of();
     private boolean hasUnsubmittedPart;
+    private boolean hasOmittedGroups;
 
     /** What a command does once a job has finished. */
     interface FollowUp {
@@ -121,7 +126,10 @@ abstract class JobCommand extends ClusterCommand {
             for (JobView preview : previews) {
                 JobView current = submitJobs(
                         List.of(getClient().getRegion(preview.region())), order.asDryRun(), getDeadline(), true);
-                if (!summarizeResults(current).equals(summarizeResults(preview))) {
+                // A region checks a restore's message for each group, but only that of a job's first submission.
+                boolean comparesMessages = order.action() == JobAction.RESTORE_IN_PLACE
+                        && (preview.attempt() > 1 || !acceptsConfirmedMessages(preview.region()));
+                if (!summarizeResults(current, comparesMessages).equals(summarizeResults(preview, comparesMessages))) {
                     throw createChangedSelectionError();
                 }
             }
@@ -132,10 +140,24 @@ abstract class JobCommand extends ClusterCommand {
             preview.results().forEach(result -> epochs.put(result.group(), result.epoch()));
             epochsByRegion.put(preview.region(), epochs);
         }
-        confirmedNames = epochsByRegion.values().stream()
-                .flatMap(epochs -> epochs.keySet().stream())
-                .collect(Collectors.toSet());
         return order.withConfirmedGroups(epochsByRegion);
+    }
+
+    /** Returns an order for which each region refuses a row that {@code isShown}, unless it does what its message says. */
+    final JobRunner.Order confirmMessages(
+            JobRunner.Order order, Collection<JobView> previews, Predicate<JobView.Result> isShown) {
+        return order.withConfirmedMessages(previews.stream()
+                .filter(preview -> acceptsConfirmedMessages(preview.region()))
+                .collect(Collectors.toMap(
+                        JobView::region,
+                        preview -> preview.results().stream()
+                                .filter(isShown)
+                                .collect(Collectors.toMap(JobView.Result::group, JobView.Result::message)))));
+    }
+
+    /** A node of release 0.4.0 would reject them. */
+    final boolean acceptsConfirmedMessages(String regionName) {
+        return getClient().getRegion(regionName).getRegion().featureLevel() >= FeatureLevels.SECOND;
     }
 
     static CommandException createChangedSelectionError() {
@@ -143,9 +165,14 @@ abstract class JobCommand extends ClusterCommand {
                 "the selected groups or their custody changed after they were shown; nothing was changed. Run the command again");
     }
 
-    private static List<String> summarizeResults(JobView job) {
+    private static List<String> summarizeResults(JobView job, boolean includesMessages) {
         return job.results().stream()
-                .map(result -> "%s %s %s".formatted(result.group(), result.epoch(), result.outcome()))
+                .map(result -> "%s %s %s %s"
+                        .formatted(
+                                result.group(),
+                                result.epoch(),
+                                result.outcome(),
+                                includesMessages && result.outcome() == Outcome.DONE ? result.message() : ""))
                 .toList();
     }
 
@@ -159,11 +186,22 @@ abstract class JobCommand extends ClusterCommand {
             try {
                 jobs.add(new JobRunner(region, deadline, output::printWarning).submitJob(order));
             } catch (ApiException | IncompleteException failure) {
+                List<String> raisedNames = listPlannedTakeovers(order, jobs);
                 if (order.dryRun()
-                        || jobs.stream().allMatch(job -> job.results().isEmpty())) {
+                        || (raisedNames.isEmpty()
+                                && jobs.stream().allMatch(job -> job.results().isEmpty()))) {
                     throw failure;
                 }
                 reportUnsubmittedPart(region, failure);
+                if (!raisedNames.isEmpty()) {
+                    output.printWarning(
+                            "region %1$s has accepted the plan's takeover of %2$s, which supersedes the other side; see `custody job show %3$s%4$s`. To finish the plan, repeat the command with --request-id %3$s"
+                                    .formatted(
+                                            jobs.getFirst().region(),
+                                            NameLists.abbreviateNames(raisedNames),
+                                            order.requestId(),
+                                            PlanRow.TAKEOVER_SUFFIX));
+                }
             }
         }
         return JobView.mergeJobs(
@@ -173,19 +211,35 @@ abstract class JobCommand extends ClusterCommand {
                         : jobs);
     }
 
+    /** A region stores a plan's takeovers with its resync job, even if that has no row. */
+    private static List<String> listPlannedTakeovers(JobRunner.Order order, List<JobView> acceptedJobs) {
+        return Objects.requireNonNullElse(order.plan(), List.<PlanRow>of()).stream()
+                .filter(row -> row.needsTakeover()
+                        && acceptedJobs.stream().anyMatch(job -> job.region().equals(row.keep())))
+                .map(PlanRow::group)
+                .toList();
+    }
+
     private void reportUnsubmittedPart(ApiClient region, RuntimeException failure) {
         hasUnsubmittedPart = true;
         reportIncomplete(
                 "the results leave out the groups of region %s, which has not confirmed its part of the request: %s"
                         .formatted(region.getRegionName(), failure.getMessage()));
-        if (failure instanceof ApiException error) {
+        if (failure instanceof ApiException error && !error.isUnavailable()) {
             recordExitCode(error.getCode() == ApiError.Code.REQUEST_ID_CONFLICT ? ExitCode.REFUSED : ExitCode.ERROR);
         }
     }
 
     final int runAndReport(List<ApiClient> regions, JobRunner.Order order, Deadline deadline, FollowUp followUp) {
+        SelectionCheck selectionCheck = SelectionCheck.startCheck(getClient(), regions, order);
         JobView job = submitJobs(regions, order, deadline, !changeOptions.noWait);
-        reportOmittedGroups(job);
+        if (!hasUnsubmittedPart) {
+            reportOmittedGroups(order, job);
+            reportSelectionGaps(
+                    order,
+                    selectionCheck.compareWithJob(job),
+                    regions.getFirst().getRegionName());
+        }
         int exitCode = new JobReport(job).computeExitCode();
         if (changeOptions.noWait || job.dryRun() || !job.finished() || followUp.equals(FollowUp.NONE)) {
             printJob(job);
@@ -197,12 +251,35 @@ abstract class JobCommand extends ClusterCommand {
         return ExitCode.combineCodes(exitCode, runFollowUp(job, deadline, followUp));
     }
 
-    private void reportOmittedGroups(JobView job) {
-        Set<String> omittedNames = new TreeSet<>(confirmedNames);
+    private void reportOmittedGroups(JobRunner.Order order, JobView job) {
+        Set<String> omittedNames = new TreeSet<>();
+        if (order.confirmedGroups() != null) {
+            order.confirmedGroups().values().forEach(epochs -> omittedNames.addAll(epochs.keySet()));
+        }
         job.results().forEach(result -> omittedNames.remove(result.group()));
-        if (!omittedNames.isEmpty() && !hasUnsubmittedPart) {
+        if (!omittedNames.isEmpty()) {
+            hasOmittedGroups = true;
             reportIncomplete(
                     "left out, because no longer selected: " + NameLists.abbreviateNames(List.copyOf(omittedNames)));
+        }
+    }
+
+    /** A takeover succeeds without the other region. Only a resync's groups can have newer labels there than in a sender. */
+    private void reportSelectionGaps(JobRunner.Order order, SelectionCheck.Result gaps, String regionName) {
+        if (!gaps.omittedNames().isEmpty()) {
+            hasOmittedGroups = true;
+            reportIncomplete(
+                    "left out, because they match the selection in only one region: %s. Select them by name, with a new request ID"
+                            .formatted(NameLists.abbreviateNames(gaps.omittedNames())));
+        }
+        if (!gaps.isComplete()) {
+            output.printWarning(
+                    "the selection covers only the groups and labels that %s knows, because the other region did not answer for all groups"
+                            .formatted(regionName));
+            if (order.action().isStandDown()) {
+                hasOmittedGroups = true;
+                recordExitCode(ExitCode.INCOMPLETE);
+            }
         }
     }
 
@@ -220,7 +297,10 @@ abstract class JobCommand extends ClusterCommand {
     }
 
     private void printJob(JobView job) {
-        new JobReport(hasUnsubmittedPart && job.state() == JobState.DONE ? job.withState(JobState.INCOMPLETE) : job)
+        new JobReport(
+                        (hasUnsubmittedPart || hasOmittedGroups) && job.state() == JobState.DONE
+                                ? job.withState(JobState.INCOMPLETE)
+                                : job)
                 .printResult(output);
     }
 

@@ -85,12 +85,19 @@ final class ReportRtoCommand extends ClusterCommand {
                         .formatted(NameLists.abbreviateNames(list.unavailableGroups()), region));
             }
         });
-        // The region that a takeover or a drill has left holds no part of it.
+        // A takeover or a drill has no part in the other region, unless its plan or its selection extends there.
         boolean isComplete = job != null
                 && job.action() != JobAction.FAILOVER
+                && foundJobs.stream().noneMatch(JobView::needsPeerPart)
+                && job.results().size() >= requireNonNullElse(job.planGroupCount(), 1)
                 && lists.responses().values().stream()
                         .allMatch(list -> list.unavailableGroups().isEmpty());
         warnings.forEach(isComplete ? output::printWarning : this::reportIncomplete);
+        if (rows.isEmpty() && !warnings.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.INCOMPLETE,
+                    "the regions and groups that answered have no record of request \"%s\"".formatted(requestId));
+        }
         if (rows.isEmpty()) {
             throw new CommandException(
                     "no failover, takeover or drill with request ID \"%s\" is recorded; see `custody job list`"

@@ -6,7 +6,9 @@ import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
+import dev.custody.cli.client.MergedGroup;
 import dev.custody.model.CustodyState;
+import dev.custody.model.NameLists;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +38,39 @@ record RestoreSide(String groupName, @Nullable String regionName, long epoch) {
             checkNotSuperseded(groupName, regionName, active.get().getValue(), peerName, statuses.get(peerName));
         }
         return new RestoreSide(groupName, regionName, active.get().getValue().epoch());
+    }
+
+    /** {@code --region} chooses a side without its peer. It does not override a takeover that the peer does report. */
+    static void checkChosenSides(ClusterClient cluster, String regionName, List<String> groupNames) {
+        String peerName = cluster.getPeerOf(regionName).getRegionName();
+        List<String> supersededNames = cluster.queryGroups(GroupSelection.selectNames(groupNames)).groups().stream()
+                .filter(group -> {
+                    MergedGroup.Side side = group.regions().get(regionName);
+                    MergedGroup.Side peer = group.regions().get(peerName);
+                    return side != null
+                            && peer != null
+                            && peer.state() != CustodyState.STANDBY
+                            && peer.epoch() > side.epoch();
+                })
+                .map(MergedGroup::name)
+                .toList();
+        if (!supersededNames.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "nothing was changed: %1$s has taken over %2$s, and a restore in %3$s would pass that takeover. Next: restore with --region %1$s or, to keep the side of %3$s, first run custody takeover GROUPS --region %3$s --force"
+                            .formatted(peerName, NameLists.abbreviateNames(supersededNames), regionName));
+        }
+    }
+
+    /** Returns whether the peer may hold newer custody. A side that has taken over from a silent peer is the one that the operator has chosen. */
+    static boolean mayBeSuperseded(GroupView.Status status) {
+        GroupView.Peer lastKnownPeer = status.peer();
+        if (status.state() == CustodyState.STANDBY || lastKnownPeer == null) {
+            return status.state() != CustodyState.STANDBY;
+        }
+        boolean hasNewestKnownCustody = lastKnownPeer.epoch() < status.epoch()
+                && (status.splitBrainRisk() || lastKnownPeer.state() != CustodyState.STANDBY);
+        return !hasNewestKnownCustody && (!lastKnownPeer.reachable() || status.splitBrainRisk());
     }
 
     void checkUnchanged(ClusterClient cluster) {
@@ -80,19 +115,14 @@ record RestoreSide(String groupName, @Nullable String regionName, long epoch) {
             GroupView.Status status,
             String peerName,
             GroupView.@Nullable Status peerStatus) {
-        GroupView.Peer lastKnownPeer = status.peer();
         if (peerStatus != null && peerStatus.epoch() > status.epoch()) {
             throw new CommandException(
                     ExitCode.REFUSED,
-                    "nothing was changed: %s is active in %s at epoch %d, and %s has taken it over at epoch %d. Next: resync it, or choose the side to restore with --region"
+                    "nothing was changed: %s is active in %s at epoch %d, and %s has taken it over at epoch %d. Next: resync it, or restore the newer side with --region"
                             .formatted(groupName, regionName, status.epoch(), peerName, peerStatus.epoch()));
         }
-        // A side that has taken over from a silent peer is the one that the operator has chosen.
-        boolean hasNewestKnownCustody = lastKnownPeer != null
-                && lastKnownPeer.epoch() < status.epoch()
-                && (status.splitBrainRisk() || lastKnownPeer.state() != CustodyState.STANDBY);
-        boolean isPeerHeard = lastKnownPeer != null && lastKnownPeer.reachable();
-        if (peerStatus == null && !hasNewestKnownCustody && !isPeerHeard) {
+        boolean isPeerHeard = status.peer() != null && status.peer().reachable();
+        if (peerStatus == null && !isPeerHeard && mayBeSuperseded(status)) {
             throw new CommandException(
                     ExitCode.INCOMPLETE,
                     "nothing was changed: %s did not answer, and may have taken %s over. Next: repeat this command once it answers, or with --region %s"

@@ -19,9 +19,11 @@ import dev.custody.cli.plan.ResyncPlan;
 import dev.custody.cli.plan.SplitGroup;
 import dev.custody.model.JobAction;
 import dev.custody.model.Names;
+import dev.custody.model.Outcome;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -64,6 +66,9 @@ final class ResyncApplyCommand extends JobCommand {
             if (changeOptions.hasExplicitRequestId()) {
                 checkEarlierResyncs(regions, order, deadline);
             }
+            if (!changeOptions.dryRun) {
+                raisedRegions.forEach(region -> completeCancellation(cluster, region, requestId));
+            }
             if (changeOptions.dryRun && !raisedRegions.isEmpty()) {
                 var takeovers = JobRunner.Order.createPlanStep(takeoverRequestId, JobAction.TAKEOVER, rows, true);
                 reportFailedTakeovers(submitJobs(raisedRegions, takeovers, deadline, true));
@@ -80,6 +85,25 @@ final class ResyncApplyCommand extends JobCommand {
     @Override
     boolean acceptsPartialAnswers() {
         return true;
+    }
+
+    /** A cancellation that reached only the stand-downs must not let a repeat supersede their sides. */
+    private static void completeCancellation(ClusterClient cluster, ApiClient raisedRegion, String requestId) {
+        String takeoverRequestId = requestId + PlanRow.TAKEOVER_SUFFIX;
+        if (raisedRegion
+                .findJob(takeoverRequestId)
+                .filter(job -> new JobReport(job).hasRetryableGroup())
+                .isEmpty()) {
+            return;
+        }
+        JobView standDowns = cluster.queryRegions(region -> region.findJob(requestId))
+                .responses()
+                .getOrDefault(cluster.getPeerOf(raisedRegion.getRegionName()).getRegionName(), Optional.empty())
+                .orElse(null);
+        if (standDowns != null
+                && standDowns.results().stream().anyMatch(result -> result.outcome() == Outcome.CANCELLED)) {
+            raisedRegion.cancelJob(takeoverRequestId);
+        }
     }
 
     private void reportFailedTakeovers(JobView job) {

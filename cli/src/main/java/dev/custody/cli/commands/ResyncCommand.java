@@ -127,6 +127,6 @@ final class ResyncCommand extends JobSubmitCommand {
                     listing.groups(), regionName, cluster.getPeerOf(regionName).getRegionName());
             omittedSplits.printWarnings(output);
         }
-        return ResyncPreview.createPreview(cluster, regionName, selection, listing.groups());
+        return ResyncPreview.createPreview(cluster, regionName, selection, listing);
     }
 }

@@ -3,7 +3,9 @@ package dev.custody.cli.commands;
 import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
 
+import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
 import dev.custody.cli.Table;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MergedGroup;
@@ -13,18 +15,30 @@ import dev.custody.model.Protection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What a resync would stand down, as shown to the operator before it starts. */
 record ResyncPreview(String losingRegion, String survivingRegion, List<MergedGroup> groups) {
-    /** {@code groups} is the result of {@link ClusterClient#queryGroups} for {@code selection}. */
+    /** {@code listing} is the result of {@link ClusterClient#queryGroups} for {@code selection}. */
     static ResyncPreview createPreview(
-            ClusterClient cluster, String losingRegion, GroupSelection selection, List<MergedGroup> groups) {
+            ClusterClient cluster, String losingRegion, GroupSelection selection, ClusterClient.GroupListing listing) {
         String survivingRegion = cluster.getPeerOf(losingRegion).getRegionName();
-        // The job resolves --split by the losing region's own flags.
-        List<MergedGroup> selectedGroups = groups.stream()
-                .filter(group -> !selection.split() || group.mayBeFlaggedIn(losingRegion))
+        // The job selects among the losing region's own groups, by its own flags and labels.
+        GroupList losers = listing.source().responses().get(losingRegion);
+        Set<String> matchingNames = losers == null
+                ? null
+                : losers.groups().stream()
+                        .filter(view -> view.status() == null
+                                || selection.matchesGroup(
+                                        view.status().splitBrainRisk(),
+                                        view.status().labels()))
+                        .map(GroupView::name)
+                        .collect(Collectors.toSet());
+        List<MergedGroup> selectedGroups = listing.groups().stream()
+                .filter(group -> matchingNames == null || matchingNames.contains(group.name()))
                 .toList();
         return new ResyncPreview(losingRegion, survivingRegion, selectedGroups);
     }

@@ -2,6 +2,7 @@ package dev.custody.cli.commands;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.GroupSelection;
+import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
@@ -14,7 +15,6 @@ import dev.custody.model.Names;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -50,9 +50,7 @@ abstract class RoleJobCommand extends JobCommand {
         boolean mayMissGroups = order.groups().names().isEmpty()
                 || !unmatchedNames.isEmpty()
                 || (!previews.failures().isEmpty()
-                        && hasFlaggedGroup(
-                                cluster.restrictToAnsweredRegions(previews),
-                                order.groups().names()));
+                        && mayHaveOtherSide(cluster.restrictToAnsweredRegions(previews), order));
         previews.failures().values().forEach(mayMissGroups ? this::reportSilence : output::printWarning);
         checkMatches(cluster.restrictToAnsweredRegions(previews), order.groups(), unmatchedNames, role);
         if (groupNames.isEmpty()) {
@@ -65,17 +63,24 @@ abstract class RoleJobCommand extends JobCommand {
                                                     " or ", previews.responses().keySet()))
                             + order.groups().formatSelectorHint());
         }
-        reviewPreviews(previews.responses().values());
-        return runJobs(
-                previews.responses().keySet().stream().map(cluster::getRegion).toList(),
-                confirmationVerb == null
-                        ? order
-                        : confirmPreviews(
-                                restrictOrder(order, previews.responses().values()),
-                                previews.responses().values(),
-                                "%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames))),
-                FollowUp.NONE);
+        Collection<JobView> jobs = previews.responses().values();
+        reviewPreviews(jobs);
+        checkPreviews(jobs);
+        JobRunner.Order confirmedOrder = order;
+        if (confirmationVerb != null) {
+            confirmedOrder = confirmPreviews(
+                    restrictOrder(order, jobs),
+                    jobs,
+                    "%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames)));
+            if (!changeOptions.confirmed && !changeOptions.dryRun) {
+                checkPreviews(jobs);
+            }
+        }
+        return runJobs(cluster.restrictToAnsweredRegions(previews).listRegions(), confirmedOrder, FollowUp.NONE);
     }
+
+    /** Runs before the prompt and after its answer, and may throw. */
+    void checkPreviews(Collection<JobView> previews) {}
 
     /** Receives each region's dry run before the confirmation, and may throw. */
     void reviewPreviews(Collection<JobView> previews) {}
@@ -89,10 +94,23 @@ abstract class RoleJobCommand extends JobCommand {
         return false;
     }
 
-    private static boolean hasFlaggedGroup(ClusterClient cluster, List<String> groupNames) {
-        return !cluster.queryGroups(new GroupSelection(groupNames, Map.of(), true, false))
-                .listCertainNames()
-                .isEmpty();
+    /** During a cut no flag shows the other region's takeover. A remedy for a lost region still succeeds then. */
+    private static boolean mayHaveOtherSide(ClusterClient cluster, JobRunner.Order order) {
+        boolean dependsOnCustody = order.action() != JobAction.PAUSE_MIRROR
+                && switch (order.action().getGroups(order.target())) {
+                    case ACTIVE, NOT_STANDBY -> true;
+                    default -> false;
+                };
+        return cluster
+                .queryGroups(GroupSelection.selectNames(order.groups().names()))
+                .source()
+                .responses()
+                .values()
+                .stream()
+                .flatMap(list -> list.groups().stream())
+                .map(GroupView::status)
+                .anyMatch(status -> status != null
+                        && (status.splitBrainRisk() || (dependsOnCustody && RestoreSide.mayBeSuperseded(status))));
     }
 
     private static List<String> listUnmatchedNames(GroupSelection selection, List<String> groupNames) {

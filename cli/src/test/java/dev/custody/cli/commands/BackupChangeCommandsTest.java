@@ -156,10 +156,12 @@ class BackupChangeCommandsTest {
     }
 
     @Test
-    void restoresSupersededSideOnlyIfItIsChosen() {
+    void restoresSupersededSideOnlyIfItIsChosenAndPeerIsSilent() {
         cluster.setGroups(List.of(createGroup(CustodyState.ACTIVE, 3)), List.of(createGroup(CustodyState.ACTIVE, 4)));
 
         assertRefusal("backup restore --in-place --yes " + BACKUP_ID, ExitCode.REFUSED);
+        assertRefusal("backup restore --in-place --yes --region north " + BACKUP_ID, ExitCode.REFUSED);
+        cluster.south.crashNode();
         assertThat(cluster.runCommand("backup restore --in-place --yes --region north " + BACKUP_ID)
                         .exitCode())
                 .isEqualTo(ExitCode.DONE);

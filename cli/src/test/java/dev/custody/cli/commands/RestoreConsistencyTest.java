@@ -11,8 +11,10 @@ import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.Json;
 import dev.custody.cli.ApiSamples;
+import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
 import dev.custody.model.CustodyState;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
@@ -27,7 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both regions store the backup, and north is active until a test changes it. */
 @Timeout(120)
@@ -76,25 +79,24 @@ class RestoreConsistencyTest {
         assertThat(restoringRegions).containsExactly("north");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "with --region, the other region is not asked for its epoch",
-            withExceptions = AssertionError.class)
-    void restoreOfChosenSideNamesUnseenTakeover() {
+    @ParameterizedTest
+    @ValueSource(strings = {"backup restore " + BACKUP_ID, "group restore orders --at 1h"})
+    void restoreOfChosenSideNamesUnseenTakeover(String command) {
         cluster.setGroups(List.of(createIsolatedSide(1)), List.of(createIsolatedSide(2)));
 
-        FakeCluster.Result result = cluster.runCommand("backup restore --in-place --yes --region north", BACKUP_ID);
+        FakeCluster.Result result = cluster.runCommand(command + " --in-place --yes --region north");
 
         assertThat(result.stderr())
                 .as("stderr with exitCode=%d", result.exitCode())
                 .contains("south");
+        assertThat(result.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(restoringRegions).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the job selects its point again, and receives only the time",
-            withExceptions = AssertionError.class)
     void restoreAtTimeIsRestrictedToPreviewedPoint() {
+        cluster.north.setFeatureLevel(FeatureLevels.SECOND);
+
         cluster.runCommand("group restore orders --at 1h --in-place --yes --request-id", REQUEST_ID);
 
         assertThat(cluster.north.listRequests("/v1/jobs"))

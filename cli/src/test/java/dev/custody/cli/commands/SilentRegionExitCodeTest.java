@@ -19,12 +19,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A command must exit with {@link ExitCode#INCOMPLETE} if a region that does not answer may have a part of its work. */
 @Timeout(120)
@@ -43,9 +43,6 @@ class SilentRegionExitCodeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an accepted job without rows counts as no change, although it has stored the plan's takeover",
-            withExceptions = AssertionError.class)
     void planReportsTakeoverThatItHasSubmitted() {
         Path file = directory.resolve("plan.csv");
         cluster.setGroups(
@@ -65,9 +62,6 @@ class SilentRegionExitCodeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only missing stand-downs are counted, and not a takeover in the silent region",
-            withExceptions = AssertionError.class)
     void cancelReportsUnreachedTakeoverOfPlan() {
         setSouthJob(createJob("south", JobAction.RESYNC, 1, Map.of(), createResult("orders", Outcome.REFUSED)));
         cluster.north.crashNode();
@@ -76,9 +70,6 @@ class SilentRegionExitCodeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore in place counts as a job of one region, also if it selects its points by time",
-            withExceptions = AssertionError.class)
     void watchDoesNotReportEmptyPartOfRestoreAsDone() {
         ObjectNode part = Json.MAPPER.valueToTree(createJob("south", JobAction.RESTORE_IN_PLACE, null, Map.of()));
         setSouthJob(Json.MAPPER.convertValue(part.put("needs_peer_part", true), JobView.class));
@@ -88,9 +79,6 @@ class SilentRegionExitCodeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a flagged group counts as possibly split, and north cannot be flagged during the cut",
-            withExceptions = AssertionError.class)
     void resumeReportsSilentRegionDuringCut() {
         cluster.setGroups(
                 List.of(createView("orders", CustodyState.ACTIVE, 1, Protection.PEER_UNREACHABLE, 1.0)), List.of());
@@ -103,7 +91,6 @@ class SilentRegionExitCodeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "one region's job counts as the whole drill", withExceptions = AssertionError.class)
     void rtoReportOfDrillReportsSilentRegion() {
         ObjectNode part = Json.MAPPER.valueToTree(
                 createJob("south", JobAction.START_DRILL, null, Map.of(), createResult("orders", Outcome.DONE)));
@@ -112,6 +99,34 @@ class SilentRegionExitCodeTest {
         cluster.north.crashNode();
 
         assertIncomplete("report rto " + REQUEST_ID);
+    }
+
+    @Test
+    void repeatedPlanCancelsTakeoverOfCancelledStandDown() {
+        Path file = directory.resolve("plan.csv");
+        cluster.setGroups(
+                List.of(createView("orders", CustodyState.ACTIVE, 1, Protection.SPLIT, 1.0)),
+                List.of(createView("orders", CustodyState.ACTIVE, 2, Protection.SPLIT, 1.0)));
+        cluster.runCommand("resync plan --split --keep north -o", file);
+        JobView standDown =
+                createJob("south", JobAction.RESYNC, 1, Map.of(), createResult("orders", Outcome.CANCELLED));
+        setSouthJob(standDown);
+        cluster.south.setHandler("/v1/jobs", _ -> standDown);
+        JobView takeover = createJob("north", JobAction.TAKEOVER, 1, Map.of(), createResult("orders", Outcome.REFUSED));
+        cluster.north.setHandler(JOB_PATH + ":takeover", _ -> takeover);
+        List<String> changes = new CopyOnWriteArrayList<>();
+        cluster.north.setHandler(JOB_PATH + ":takeover/cancel", _ -> {
+            changes.add("cancel");
+            return takeover;
+        });
+        cluster.north.setHandler("/v1/jobs", _ -> {
+            changes.add("submit");
+            return createJob("north", JobAction.RESYNC, 1, Map.of());
+        });
+
+        cluster.runCommand("resync apply --yes --json --request-id " + REQUEST_ID, file);
+
+        assertThat(changes).containsExactly("cancel", "submit");
     }
 
     private void setSouthJob(JobView job) {

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both regions know the label of "orders", and only south, which is active, knows that of "billing". */
 @Timeout(120)
@@ -38,21 +37,16 @@ class UnmirroredLabelTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the preview matches the labels of either region, and the job only those of the losing one",
-            withExceptions = AssertionError.class)
     void resyncDoesNotOmitPreviewedGroup() {
         assertNoSilentOmission(JobAction.RESYNC, "resync --stand-down north");
     }
 
     @Test
-    @ExpectedToFail(value = "the job matches only the standby's labels", withExceptions = AssertionError.class)
     void takeoverDoesNotOmitGroup() {
         assertNoSilentOmission(JobAction.TAKEOVER, "takeover --region north --force");
     }
 
     @Test
-    @ExpectedToFail(value = "the job matches only the standby's labels", withExceptions = AssertionError.class)
     void drillDoesNotOmitGroup() {
         assertNoSilentOmission(JobAction.START_DRILL, "drill start");
     }

@@ -79,11 +79,22 @@ public record BackupSelection(
     }
 
     public boolean matchesBackup(BackupView backup) {
+        return matchesBackup(backup, backup.groupLabels());
+    }
+
+    /** Also true if the labels are only estimated, and those at the backup's seal match. */
+    public boolean mayMatchBackup(BackupView backup) {
+        return matchesBackup(backup)
+                || (backup.groupLabelsEstimated()
+                        && matchesBackup(backup, backup.spec().labels()));
+    }
+
+    private boolean matchesBackup(BackupView backup, Map<String, String> labels) {
         return (ids.isEmpty() || ids.contains(backup.id()))
                 && (createdBy == null || createdBy.equals(backup.requestId()))
                 && (!empty || backup.empty())
                 && (cause == null ? backup.cause() != Backup.Cause.SCHEDULE || !ids.isEmpty() : cause == backup.cause())
-                && backup.groupLabels().entrySet().containsAll(selector.entrySet());
+                && Labels.containsLabels(labels, selector);
     }
 
     private static String parseGroupName(@Nullable String backupId) {

@@ -29,9 +29,7 @@ public record GroupSelection(List<String> names, Map<String, String> selector, b
 
     /** Returns whether a group with this flag and these labels satisfies {@code split} and {@code selector}. */
     public boolean matchesGroup(boolean splitBrainRisk, Map<String, String> labels) {
-        return (!split || splitBrainRisk)
-                && selector.entrySet().stream()
-                        .allMatch(label -> Labels.containsLabel(labels, label.getKey(), label.getValue()));
+        return (!split || splitBrainRisk) && Labels.containsLabels(labels, selector);
     }
 
     /** Returns a suffix for the message of an empty match. A label's value may contain a comma, so none is refused. */

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     differs from the value, unless that is null
  * @param peerEpochs for a new resync or reseed, the peer region's epochs that the client has seen, by group. A region
  *     cannot know them while the link is down
- * @param confirmedMessages for a new clear, the message of each group's dry run. A group with other entries by then is refused
+ * @param confirmedMessages for a new clear or restore in place, the message of each group's dry run. A group is refused
+ *     if the client entries, the point, or the changes of its disks and servers differ by then
  */
 public record JobRequest(
         String requestId,

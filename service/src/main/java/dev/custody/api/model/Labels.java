@@ -9,6 +9,10 @@ import java.util.TreeMap;
 public final class Labels {
     private Labels() {}
 
+    static boolean containsLabels(Map<String, String> labels, Map<String, String> selector) {
+        return selector.entrySet().stream().allMatch(label -> containsLabel(labels, label.getKey(), label.getValue()));
+    }
+
     public static boolean containsLabel(Map<String, String> labels, String key, String value) {
         String actualValue = labels.get(key);
         return actualValue != null && normalizeValue(actualValue).equals(normalizeValue(value));

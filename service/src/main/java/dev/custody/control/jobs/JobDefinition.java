@@ -40,9 +40,9 @@ public record JobDefinition(
      * @param backupId null unless the job selects backups. It then has one entry for each, and those of one group are adjacent
      * @param peerEpoch for a stand-down, the peer's epoch that the client had seen or, failing that, a newer one that
      *     this region saw at submission
-     * @param splitBrainRisk whether the group was flagged, so that both regions may have had the same role for it
+     * @param splitBrainRisk whether the group was flagged or, for a resume, cut off from its peer, so that both regions may have had the same role for it
      * @param jobDependencies the groups in its {@code start_after} that belong to this job
-     * @param confirmedMessage for a clear, the message of the dry run that the operator has seen. Null below feature level 2
+     * @param confirmedMessage for a clear or a restore in place, the message of the dry run that the operator has seen. Null below feature level 2
      */
     public record Group(
             @Stored("name") String name,

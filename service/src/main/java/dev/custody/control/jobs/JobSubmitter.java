@@ -68,6 +68,11 @@ public final class JobSubmitter {
                         && current.groups().stream().anyMatch(GroupProgress::isRetryable));
     }
 
+    /** Raises the job's attempt even if no group is retryable, because a client derives the next attempt of a plan's takeover from it. */
+    public Job raiseAttempt(Job job, int attempt) {
+        return appendWhile(job, new JobEvent.Retry(attempt, retryOperator), current -> current.attempt() < attempt);
+    }
+
     /** Returns the state in which a submission would leave the job, and stores nothing. */
     public Job previewJob(String requestId, JobParameters parameters, Supplier<JobDefinition> resolveDefinition) {
         Job job = findMatchingJob(requestId, parameters);

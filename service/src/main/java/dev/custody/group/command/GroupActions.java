@@ -128,29 +128,36 @@ public final class GroupActions {
     public void runChange(GroupRequest.Change request, Consumer<GroupReply> respond) {
         AttemptRun run = createRun(request.attempt(), request.action(), respond);
         JobTarget target = request.target();
+        var confirmation = new RestoreConfirmation(request.confirmedMessage(), target.at() != null);
         if (request.action() == JobAction.CLEAR_ATTACHMENTS) {
             run.runAction(
                     new ClearAttachmentsAction(context, clientCheck, request.force(), request.confirmedMessage()));
         } else if (target.at() == null) {
-            runChange(run, target, request.force());
+            runChange(run, target, request.force(), confirmation);
         } else if (!run.answerIfClosed()) {
             boolean isSideAmbiguous = run.action() == JobAction.RESTORE_IN_PLACE
                     && context.getProposed().getCustody().isSplit()
                     && mirror.isPeerReachable();
             String pointId = new PointSelection(context, target.at().timeMillis()).selectOrRefuse(run, isSideAmbiguous);
             if (pointId != null) {
-                runChange(run.withPresentEpochInDryRun(), target.withBackup(pointId), request.force());
+                runChange(run.withPresentEpochInDryRun(), target.withBackup(pointId), request.force(), confirmation);
             }
         }
     }
 
-    void runChange(AttemptRun run, JobTarget target, boolean force) {
+    void runChange(AttemptRun run, JobTarget target, boolean force, RestoreConfirmation confirmation) {
         String sourceId = target.backupId();
         if (target.backupInPeer() && context.getProposed().findBackupOrFork(requireNonNull(sourceId)) == null) {
             run.runAction(new PeerSteps.RestoreAfterCopyAction(
-                    context, mirror, servers, clientCheck, sourceId, force, () -> runChange(run, target, force)));
+                    context,
+                    mirror,
+                    servers,
+                    clientCheck,
+                    sourceId,
+                    force,
+                    () -> runChange(run, target, force, confirmation)));
         } else if (run.isAllowed(() -> checkChange(run.action(), sourceId))) {
-            run.runAction(createAction(run, target, force));
+            run.runAction(createAction(run, target, force, confirmation));
         }
     }
 
@@ -178,7 +185,8 @@ public final class GroupActions {
                 () -> new StateLimits(context).checkChange(action));
     }
 
-    private GroupAction createAction(AttemptRun run, JobTarget target, boolean force) {
+    private GroupAction createAction(
+            AttemptRun run, JobTarget target, boolean force, RestoreConfirmation confirmation) {
         StoredBackup backup =
                 target.backupId() == null ? null : context.getProposed().findBackupOrFork(target.backupId());
         return switch (run.action()) {
@@ -223,7 +231,7 @@ public final class GroupActions {
                 StoredBackup source = requireNonNull(backup);
                 long peerEpoch = context.getProposed().getCustody().getPeerEpoch();
                 yield new RestoreInPlaceAction(
-                        context, mirror, servers, clientCheck, source, force, isPeerOptional, peerEpoch);
+                        context, mirror, servers, clientCheck, source, force, isPeerOptional, peerEpoch, confirmation);
             }
             case TAKEOVER, RELEASE, RESYNC, RESEED, CLEAR_ATTACHMENTS ->
                 throw new IllegalArgumentException("action=%s is dispatched separately".formatted(run.action()));

@@ -181,7 +181,8 @@ public final class PeerSteps {
         actions.runChange(
                 new AttemptRun(context, attempt, JobAction.COPY_BACKUP, _ -> {}, () -> {}),
                 JobTarget.selectBackupForRestore(question.backupId(), question.restoreRequestId()),
-                false);
+                false,
+                RestoreConfirmation.NONE);
         RequestTable.Entry entry = context.getProposed().getRequests().findEntry(requestId);
         return new BackupReply.CopyResult(
                 entry != null

@@ -42,7 +42,8 @@ record RestoreInPlaceAction(
         StoredBackup backup,
         boolean force,
         boolean isPeerOptional,
-        long initialPeerEpoch)
+        long initialPeerEpoch,
+        RestoreConfirmation confirmation)
         implements GroupAction {
     @Override
     public @Nullable Refusal checkPreconditions(ChangeRules rules, long expectedEpoch) {
@@ -64,8 +65,7 @@ record RestoreInPlaceAction(
     public void execute(AttemptRun run) {
         Consumer<@Nullable PeerReport> handleReport = report -> {
             if (run.isAllowed(() -> report == null && isPeerOptional ? null : checkPeer(report))) {
-                clientCheck.runWithoutClients(
-                        run, force, () -> servers.runAfterStop(run, stop -> checkAfterStop(stop, report != null)));
+                clientCheck.runWithoutClients(run, force, () -> stopServers(run, report != null));
             }
         };
         if (!isPeerOptional) {
@@ -74,6 +74,13 @@ record RestoreInPlaceAction(
             mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, handleReport);
         } else {
             handleReport.accept(null);
+        }
+    }
+
+    /** The confirmation is checked last, so that a restore that was shown as refused is refused for the same reason. */
+    private void stopServers(AttemptRun run, boolean hasPeerAnswered) {
+        if (run.isAllowed(() -> confirmation.checkRestore(context, backup))) {
+            servers.runAfterStop(run, stop -> checkAfterStop(stop, hasPeerAnswered));
         }
     }
 
@@ -102,6 +109,9 @@ record RestoreInPlaceAction(
     }
 
     private void logRestore(AttemptRun run, StopResult unstoppedServers, Set<Long> closedConnectionIds) {
+        if (run.refuseIfPresent(confirmation.checkRestore(context, backup))) {
+            return;
+        }
         String backupId = backup.label().id();
         RegionCustody custody = context.getProposed().getCustody();
         long epoch = custody.computeNextEpoch(context.getRegions());
@@ -111,13 +121,13 @@ record RestoreInPlaceAction(
         }
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
 
-        String message =
-                "restored from backup %s at epoch %d".formatted(backup.label().formatSource(), epoch)
-                        + new RestoreChanges(layout.spec(), backup.layout().spec()).formatSuffix()
-                        + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
-                        + BackupLosses.describeLosses(backup)
-                        + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
-                        + CommandResults.describeUnstopped(unstoppedServers);
+        String message = RestoreConfirmation.formatSource(backup)
+                + epoch
+                + new RestoreChanges(layout.spec(), backup.layout().spec()).formatSuffix()
+                + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
+                + BackupLosses.describeLosses(backup)
+                + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
+                + CommandResults.describeUnstopped(unstoppedServers);
         boolean keepsPolicy = context.getRegions().featureLevel() >= FeatureLevels.SECOND;
         // A comparison pairs disks by number, and a group that was created again may number them differently.
         boolean isComparable = layout.hasSameDiskNumbers(backup.layout());

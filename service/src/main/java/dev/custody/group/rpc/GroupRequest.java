@@ -223,7 +223,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
     /**
      * Any action that has no request type of its own. {@code force} lets a restore, a drill or a failover ignore clients.
      *
-     * @param confirmedMessage for a clear, the message of the dry run that the operator has seen
+     * @param confirmedMessage for a clear or a restore in place, the message of the dry run that the operator has seen
      */
     @Wire(11)
     record Change(
