@@ -9,33 +9,46 @@ source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/common.sh"
 ((EUID != 0)) || exit_with_error "PostgreSQL does not run as root; run this command as another user"
 database_name=$3
 
-run_pg_ctl() {
-  "/usr/lib/postgresql/$(tr -cd '0-9.' <files/PG_VERSION)/bin/pg_ctl" --pgdata files --silent "$@" >&2
-}
+# These override ALTER DATABASE and ALTER ROLE, so that equal values are printed alike on all sides, and no row is hidden.
+export PGOPTIONS="${PGOPTIONS:-} -c search_path=public -c timezone=GMT -c datestyle=ISO,MDY -c intervalstyle=postgres
+  -c extra_float_digits=1 -c bytea_output=hex -c quote_all_identifiers=off -c standard_conforming_strings=on
+  -c row_security=off -c statement_timeout=0 -c default_transaction_read_only=off"
+export PGUSER=${PGUSER:-postgres}
+unset PGCLIENTENCODING
 
 dump_rows() (
+  local side=$1 program_directory lc_monetary cluster_state unlogged_files
   [[ -f files/PG_VERSION ]] || exit_with_error "the directory has no file PG_VERSION"
+  program_directory=/usr/lib/postgresql/$(tr -cd '0-9.' <files/PG_VERSION)/bin
+  export PGHOST=$PWD PGDATA=$PWD/files
+  chmod 700 files
+  # It gives the scale of money values, and is unknown if the settings are outside the data directory.
+  lc_monetary=$("$program_directory/postgres" -C lc_monetary -c "data_directory=$PGDATA" 2>/dev/null) || lc_monetary=
+  # Crash recovery empties the unlogged tables, which are those with an initialization fork.
+  cluster_state=$(LC_ALL=C "$program_directory/pg_controldata" | sed -n 's/^Database cluster state: *//p')
+  unlogged_files=$(find files/base -name '*_init' -exec sh -c 'for file; do [ ! -s "${file%_init}" ] || echo "${file#files/}"; done' sh {} +)
+
   # The original's settings could make this copy archive its log, or connect to other servers.
   rm -f files/{postmaster.pid,postgresql.auto.conf,standby.signal,recovery.signal}
   printf '%s\n' "listen_addresses = ''" "unix_socket_directories = '$PWD'" 'max_logical_replication_workers = 0' \
-    'wal_level = logical' 'max_prepared_transactions = 100' 'autovacuum = off' 'fsync = off' >files/postgresql.conf
+    'wal_level = logical' 'max_prepared_transactions = 100' 'max_locks_per_transaction = 256' 'autovacuum = off' 'fsync = off' \
+    "${lc_monetary:+lc_monetary = ${lc_monetary@Q}}" >files/postgresql.conf
   echo 'local all all trust' >files/pg_hba.conf
-  chmod 700 files
-  trap 'run_pg_ctl stop --mode immediate' EXIT
-  run_pg_ctl start --timeout 86400
-  psql --host "$PWD" --username "${PGUSER:-postgres}" --dbname "$database_name" --no-psqlrc --quiet --set ON_ERROR_STOP=1 <<'SQL'
-SELECT format('COPY (SELECT %L, %s, to_jsonb(source.*) FROM ONLY %s AS source) TO STDOUT (FORMAT csv)',
-  tables.oid::regclass,
-  coalesce((
-    SELECT 'jsonb_build_object(' || string_agg(format('%L, %I', attname, attname), ', ') || ')'
-    FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-    WHERE conrelid = tables.oid AND contype = 'p'), 'NULL'),
-  tables.oid::regclass)
-FROM pg_class AS tables
-WHERE relkind = 'r' AND relpersistence = 'p'
-  AND relnamespace NOT IN ('pg_catalog'::regnamespace, 'information_schema'::regnamespace)
-\gexec
+  trap '"$program_directory/pg_ctl" stop --silent --mode immediate >&2' EXIT
+  "$program_directory/pg_ctl" start --silent --timeout 86400 >&2
+
+  local psql=(psql --dbname "$database_name" --no-psqlrc --quiet --set ON_ERROR_STOP=1 --set "side=$side")
+  "${psql[@]}" <<'SQL'
+COPY (
+  SELECT 'omitted', format('prepared transaction %L', gid), '', '', 'it is neither committed nor rolled back, so its rows are not listed', ''
+  FROM pg_prepared_xacts WHERE database = current_database() AND :'side' = 'backup'
+) TO STDOUT (FORMAT csv);
+-- Their locks would block the dump.
+SELECT format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts WHERE database = current_database() \gexec
 SQL
+  "$program_directory/pg_dump" --dbname "$database_name" --schema-only --no-subscriptions | cat >schema.sql
+  "${psql[@]}" --set "cluster_state=$cluster_state" --set "unlogged_files=$unlogged_files" --set "schema_file=$PWD/schema.sql" \
+    <"$example_directory/dump-postgresql.sql"
 )
 
 compare_sides "$1" "$2"

@@ -1,6 +1,7 @@
 package dev.custody.cli.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.custody.cli.ShellScripts;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code compare-sqlite.sh} with image files in place of its NBD URLs. */
 class SqliteRowChangesTest {
@@ -35,9 +35,6 @@ class SqliteRowChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the sqlite3 shell ignores write errors on its standard output",
-            withExceptions = AssertionError.class)
     void failsWhenOutputVolumeIsFull() throws IOException {
         createImages("CREATE TABLE orders(id INTEGER PRIMARY KEY)", "INSERT INTO orders VALUES (1)", "");
 
@@ -47,9 +44,6 @@ class SqliteRowChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "compare.sql keeps one row for each key, although keys with NULL can repeat",
-            withExceptions = AssertionError.class)
     void listsEveryRowWithNullInItsPrimaryKey() throws IOException {
         createImages(
                 "CREATE TABLE lines(order_id, batch, item, PRIMARY KEY (order_id, batch))",
@@ -60,9 +54,6 @@ class SqliteRowChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "compare.sql matches keys as text, and not by the column's collation",
-            withExceptions = AssertionError.class)
     void reportsConflictOfEqualKeysInDifferentSpellings() throws IOException {
         createImages(
                 "CREATE TABLE users(email TEXT PRIMARY KEY COLLATE NOCASE)",
@@ -70,6 +61,51 @@ class SqliteRowChangesTest {
                 "INSERT INTO users VALUES ('ann@example.com')");
 
         assertThat(listChanges()).containsExactly("users,insert,yes");
+    }
+
+    @Test
+    void matchesKeysByTheirNumericValueAndWithoutTrailingSpaces() throws IOException {
+        createImages(
+                "CREATE TABLE stock(size, name TEXT, PRIMARY KEY (size, name COLLATE RTRIM)) WITHOUT ROWID",
+                "INSERT INTO stock VALUES (2.0, 'a '), (2.5, 'a'), ('3', 'a')",
+                "INSERT INTO stock VALUES (2, 'a'), (3, 'a')");
+
+        assertThat(listChanges()).containsExactlyInAnyOrder("stock,insert,yes", "stock,insert,no", "stock,insert,no");
+    }
+
+    @Test
+    void failsWhenBothSidesInsertKeysOfAnotherCollation() throws IOException {
+        createImages(
+                "CREATE TABLE parts(name TEXT PRIMARY KEY COLLATE uint)",
+                "INSERT INTO parts VALUES ('a01')",
+                "INSERT INTO parts VALUES ('a1')");
+
+        assertThatIOException()
+                .isThrownBy(this::listChanges)
+                .withMessageContaining("parts: conflicts can be missing, because its key has the collation UINT");
+    }
+
+    @Test
+    void listsSchemaChangesAndExternalContentOfFullTextIndex() throws IOException {
+        createImages(
+                "CREATE TABLE notes_content(body); CREATE VIRTUAL TABLE notes USING fts5(body, content = '')",
+                "INSERT INTO notes_content VALUES ('call'); CREATE VIEW numbers AS SELECT 1",
+                "");
+
+        assertThat(listChanges()).containsExactly("notes_content,insert,no", "sqlite_schema,insert,no");
+    }
+
+    @Test
+    void refusesFastCommitOnlyIfJournalNeedsReplay() throws IOException {
+        createImages("CREATE TABLE orders(id INTEGER PRIMARY KEY)", "INSERT INTO orders VALUES (1)", "");
+        ShellScripts.runScript(
+                directory,
+                "debugfs -w -R 'feature fast_commit' backup.img; debugfs -w -R 'feature needs_recovery' fork.img");
+        assertThat(listChanges()).containsExactly("orders,insert,no");
+
+        ShellScripts.runScript(directory, "debugfs -w -R 'feature needs_recovery' backup.img");
+
+        assertThatIOException().isThrownBy(this::listChanges).withMessageContaining("can hold fast commits");
     }
 
     private void createImages(String forkSql, String backupSql, String survivorSql) throws IOException {
