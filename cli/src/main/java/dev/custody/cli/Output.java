@@ -1,5 +1,6 @@
 package dev.custody.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -27,6 +28,13 @@ public final class Output {
         printLine(
                 command.commandLine().getOut(),
                 json ? JsonDocuments.formatDocument(document) : text.get().stripTrailing());
+    }
+
+    /** Throws if a write to stdout has failed, as on a full volume. */
+    public void checkResultWritten() throws IOException {
+        if (command.commandLine().getOut().checkError()) {
+            throw new IOException("the result is incomplete, because a write to the standard output has failed");
+        }
     }
 
     /** With {@code --json}, gives a command that was refused or cut short before its result a document too. */

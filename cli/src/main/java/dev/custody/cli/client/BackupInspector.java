@@ -5,10 +5,14 @@ import dev.custody.api.model.BackupView;
 import dev.custody.api.model.SparseStreamReader;
 import dev.custody.model.DiskSpec;
 import dev.custody.model.LostRange;
+import dev.custody.model.Names;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,31 @@ public record BackupInspector(ApiClient region, String backupId) {
                             .formatted(backupId, sinceId, regionNames.getFirst()));
         }
         return sortedCopies;
+    }
+
+    /**
+     * Returns the fork with which {@code backup} is compared. What a restore in place has replaced with one side of a split is the
+     * other side, and shares its fork. Throws the reason if there is none.
+     */
+    public static BackupView getFork(ClusterClient cluster, BackupView backup) {
+        BackupView side = backup;
+        for (String restoredId = side.replacedBy(); restoredId != null; restoredId = side.replacedBy()) {
+            side = Collections.min(
+                    cluster.listBackupCopies(Names.removeForkSuffix(restoredId)),
+                    Comparator.comparing((BackupView copy) -> copy.forkId() == null)
+                            .thenComparing(copy -> !copy.storedIn().equals(backup.storedIn())));
+        }
+        BackupView owner = side.cause().isSideOfSplit() ? side : backup;
+        return cluster.getRegion(owner.storedIn()).getFork(owner.id());
+    }
+
+    /** Returns the disks of {@code backup}, and then those that only {@code base} has. */
+    public static List<DiskSpec> listDisksOfBoth(BackupView backup, BackupView base) {
+        Map<String, DiskSpec> disksByName = new LinkedHashMap<>();
+        for (BackupView source : List.of(backup, base)) {
+            source.spec().listDisks().forEach(disk -> disksByName.putIfAbsent(disk.name(), disk));
+        }
+        return List.copyOf(disksByName.values());
     }
 
     /** Returns the ranges of {@code disk} that were written since the fork or the backup {@code sinceId}, in order and with adjacent ones joined. */

@@ -76,7 +76,7 @@ public final class ComparisonExports implements AutoCloseable {
         }
     }
 
-    /** Returns the variables for {@code backup}. The URL of a disk that the fork or the survivor lacks is empty. Thread-safe. */
+    /** Returns the variables for {@code backup}. The URL of a disk that one of the three lacks is empty. Thread-safe. */
     public Map<String, String> buildEnvironment(BackupView backup) throws IOException {
         if (backup.groupDeleted()) {
             throw new IOException(
@@ -84,11 +84,12 @@ public final class ComparisonExports implements AutoCloseable {
                             .formatted(backup.group(), backup.id()));
         }
         var retrier = new OutageRetrier(deadline, warningListener);
-        BackupView fork =
-                retrier.retryRequest(() -> cluster.getRegion(backup.storedIn()).getFork(backup.id()));
+        BackupView fork = retrier.retryRequest(() -> BackupInspector.getFork(cluster, backup));
         Map<String, BackupView> sourcesByRole =
                 Map.of("FORK", fork, "BACKUP", backup, "SURVIVOR", getSurvivorSnapshot(backup.group(), retrier));
-        List<String> diskNames = listDiskNames(backup);
+        List<String> diskNames = BackupInspector.listDisksOfBoth(backup, fork).stream()
+                .map(DiskSpec::name)
+                .toList();
         Map<String, String> environment = new HashMap<>(Map.of(
                 "CUSTODY_GROUP",
                 backup.group(),

@@ -8,9 +8,12 @@ import dev.custody.cli.Table;
 import dev.custody.cli.client.BackupInspector;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.model.Backup;
+import dev.custody.model.DiskSpec;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -18,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(name = "changes", description = "List the ranges or the files of a backup that were written since its fork.")
 final class BackupChangesCommand extends BackupReadCommand {
     /** Unless {@code exact}, the list also holds ranges that the backup has not changed. */
-    record Document(String id, boolean exact, List<Disk> disks) {}
+    record Document(String id, boolean exact, List<Disk> disks, List<String> removedDisks) {}
 
     record Disk(String name, long changedBytes, List<BackupChanges.Range> ranges) {}
 
@@ -35,12 +38,14 @@ final class BackupChangesCommand extends BackupReadCommand {
     private boolean listsFiles;
 
     @Override
-    int runCommand(ClusterClient cluster) {
+    int runCommand(ClusterClient cluster) throws IOException {
         if (!selectionOptions.isSingleId() && (!listsFiles || sinceId != null)) {
             throw new CommandException(
                     ExitCode.USAGE, "give a single backup ID, or --files without --since for a selection");
         }
-        return listsFiles ? listFiles(cluster) : listRanges(cluster, selectionOptions.ids.getFirst());
+        int exitCode = listsFiles ? listFiles(cluster) : listRanges(cluster, selectionOptions.ids.getFirst());
+        output.checkResultWritten();
+        return exitCode;
     }
 
     private int listFiles(ClusterClient cluster) {
@@ -72,8 +77,21 @@ final class BackupChangesCommand extends BackupReadCommand {
                                     ? "also holds ranges that the other side wrote"
                                     : "covers the whole disks"));
         }
-        output.printResult(new Document(backupId, isExact, disks), () -> formatRanges(disks));
+        List<String> removedNames = listRemovedDisks(cluster, backup);
+        output.printResult(
+                new Document(backupId, isExact, disks, removedNames),
+                () -> formatRanges(disks)
+                        + (removedNames.isEmpty() ? "" : "; removed disks: " + String.join(", ", removedNames)));
         return ExitCode.DONE;
+    }
+
+    private List<String> listRemovedDisks(ClusterClient cluster, BackupView backup) {
+        String baseId = sinceId != null ? sinceId : backup.forkId() != null ? backup.forkId() : backup.replacedBy();
+        return Optional.ofNullable(baseId).flatMap(cluster.getRegion(backup.storedIn())::findBackup).stream()
+                .flatMap(base -> BackupInspector.listDisksOfBoth(backup, base).stream())
+                .skip(backup.spec().listDisks().size())
+                .map(DiskSpec::name)
+                .toList();
     }
 
     private static Disk describeDisk(String name, List<BackupChanges.Range> ranges) {

@@ -14,12 +14,15 @@ import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.BackgroundTasks;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.IncompleteException;
+import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,14 +63,23 @@ abstract class BackupReadCommand extends ClusterCommand {
         return listing;
     }
 
-    /** Returns one copy of each backup, with a fork if any has one. A backup that no split has made is selected only by its ID. */
+    /** Returns one copy of each backup, with a fork if any has one. A recovery point is selected only by its ID. */
     final List<BackupView> chooseCopiesWithForks(BackupListing listing) {
         Comparator<BackupView> forkFirst = Comparator.comparing(copy -> copy.forkId() == null);
         Map<String, BackupView> copiesById = new LinkedHashMap<>();
-        listing.backups().stream()
-                .filter(copy -> copy.cause().isSideOfSplit() || selectionOptions.ids.contains(copy.id()))
-                .forEach(copy -> copiesById.merge(
-                        copy.id(), copy, BinaryOperator.minBy(forkFirst.thenComparing(BackupView.PREFERRED_FIRST))));
+        Set<String> skippedIds = new TreeSet<>();
+        for (BackupView copy : listing.backups()) {
+            if (copy.cause().isRecoveryPoint() && !selectionOptions.ids.contains(copy.id())) {
+                skippedIds.add(copy.id());
+            } else {
+                copiesById.merge(
+                        copy.id(), copy, BinaryOperator.minBy(forkFirst.thenComparing(BackupView.PREFERRED_FIRST)));
+            }
+        }
+        if (!skippedIds.isEmpty()) {
+            output.printWarning("recovery points have no fork, and are not compared: "
+                    + NameLists.abbreviateNames(List.copyOf(skippedIds)));
+        }
         selectionOptions.checkMatches(copiesById.keySet(), listing.source());
         return List.copyOf(copiesById.values());
     }

@@ -9,6 +9,7 @@ import dev.custody.cli.client.ComparisonExports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -63,8 +64,17 @@ final class BackupRunCommand extends BackupReadCommand {
                 outputDirectory != null ? outputDirectory : Files.createTempDirectory(Path.of(""), "backup-run-"),
                 command);
         output.printProgress("to resume, repeat the command with --output-directory " + runner.directory());
+        Set<String> finishedIds = new HashSet<>();
+        for (BackupView backup : backups) {
+            if (runner.hasSucceeded(backup.id())) {
+                finishedIds.add(backup.id());
+            } else {
+                runner.renameUnverifiedResult(backup.id(), output::printWarning);
+            }
+        }
         Set<String> pendingGroupNames = backups.stream()
-                .filter(backup -> backup.forkId() != null && !runner.hasSucceeded(backup.id()))
+                .filter(backup -> backup.forkId() != null || backup.replacedBy() != null)
+                .filter(backup -> !finishedIds.contains(backup.id()))
                 .map(BackupView::group)
                 .collect(Collectors.toSet());
         try (var exports = new ComparisonExports(cluster, getDeadline(), output::printWarning)) {
@@ -72,7 +82,7 @@ final class BackupRunCommand extends BackupReadCommand {
             return readBackups(
                     backups,
                     listing.isComplete(),
-                    (backup, _) -> runner.hasSucceeded(backup.id())
+                    (backup, _) -> finishedIds.contains(backup.id())
                             ? runner.readSummary(backup.id()) + " (earlier run)"
                             : runner.runProcess(backup.id(), exports.buildEnvironment(backup)));
         }

@@ -4,6 +4,7 @@ import static dev.custody.cli.commands.Formats.formatBytes;
 import static dev.custody.cli.commands.Formats.formatCount;
 import static dev.custody.cli.commands.Formats.formatEnum;
 
+import dev.custody.api.model.BackupChanges.Range;
 import dev.custody.api.model.BackupView;
 import dev.custody.cli.ErrorReporter;
 import dev.custody.cli.ExitCode;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects and prints the files in which backups differ from their forks, or from the backup {@code sinceId}. */
 final class ChangedFilesReport implements BackupReadCommand.Reader {
+    /** {@code complete} is false if a backup may be missing, or a list of files is not exact. */
     record Document(List<Result> results, boolean complete) {}
 
     record Result(String backupId, String group, Outcome outcome, String message, List<Disk> disks) {}
@@ -46,23 +48,46 @@ final class ChangedFilesReport implements BackupReadCommand.Reader {
     public String readBackup(BackupView backup, LongConsumer totalBytesListener) throws IOException {
         ApiClient region = cluster.getRegion(backup.storedIn());
         BackupView base = sinceId == null
-                ? region.getFork(backup.id())
+                ? BackupInspector.getFork(cluster, backup)
                 : cluster.listBackupCopies(sinceId).getFirst();
         URI gateway = region.chooseGateway(backup.id().hashCode());
         List<Disk> disks = new ArrayList<>();
-        for (DiskSpec disk : backup.spec().listDisks()) {
-            boolean isInBase = base.spec().listDisks().stream()
-                    .anyMatch(baseDisk -> baseDisk.name().equals(disk.name()));
+        for (DiskSpec disk : BackupInspector.listDisksOfBoth(backup, base)) {
+            DiskSpec baseDisk = findDisk(base, disk.name());
+            DiskSpec laterDisk = findDisk(backup, disk.name());
+            List<Range> ranges = new ArrayList<>();
+            if (laterDisk != null) {
+                ranges.addAll(new BackupInspector(region, backup.id()).listChanges(laterDisk, base.id()));
+            }
+            long laterBytes = laterDisk == null ? 0 : laterDisk.sizeBytes();
+            if (baseDisk != null && baseDisk.sizeBytes() > laterBytes) {
+                ranges.add(new Range(laterBytes, baseDisk.sizeBytes() - laterBytes));
+            }
             disks.add(new Disk(
                     disk.name(),
                     DiskComparison.compareExports(
                             gateway,
-                            isInBase ? Names.formatBackupExport(base.id(), disk.name()) : null,
-                            Names.formatBackupExport(backup.id(), disk.name()),
-                            new BackupInspector(region, backup.id()).listChanges(disk, base.id()))));
+                            baseDisk == null ? null : Names.formatBackupExport(base.id(), disk.name()),
+                            laterDisk == null ? null : Names.formatBackupExport(backup.id(), disk.name()),
+                            ranges)));
         }
         disksByBackup.put(backup.id(), disks);
+        List<String> incompleteNames = disks.stream()
+                .filter(disk -> disk.volumes().stream().anyMatch(volume -> volume.message() != null))
+                .map(Disk::name)
+                .toList();
+        if (!incompleteNames.isEmpty()) {
+            throw new IOException("compared with %s, but the list of files is incomplete for disk %s"
+                    .formatted(base.id(), String.join(", ", incompleteNames)));
+        }
         return "compared with " + base.id();
+    }
+
+    private static @Nullable DiskSpec findDisk(BackupView backup, String diskName) {
+        return backup.spec().listDisks().stream()
+                .filter(disk -> disk.name().equals(diskName))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the exit code. */
@@ -90,9 +115,15 @@ final class ChangedFilesReport implements BackupReadCommand.Reader {
                         result.backupId(), result.outcome(), null, escapeText(result.message())))
                 .toList());
         String summary = formatCount(fileCount, "changed file") + " in " + formatCount(disksByBackup.size(), "backup");
+        int exitCode =
+                ExitCode.combineCodes(report.computeExitCode(), isComplete ? ExitCode.DONE : ExitCode.INCOMPLETE);
         output.printResult(
-                new Document(results, isComplete), () -> table.formatRows() + report.formatProblems() + summary);
-        return ExitCode.combineCodes(report.computeExitCode(), isComplete ? ExitCode.DONE : ExitCode.INCOMPLETE);
+                new Document(results, exitCode == ExitCode.DONE),
+                () -> table.formatRows()
+                        + report.formatProblems()
+                        + summary
+                        + (exitCode == ExitCode.DONE ? "" : "; the list is incomplete"));
+        return exitCode;
     }
 
     private static void addVolume(
@@ -119,7 +150,7 @@ final class ChangedFilesReport implements BackupReadCommand.Reader {
                             backupId,
                             diskName,
                             volume.partition() == null ? "" : ", partition " + volume.partition(),
-                            volume.message()));
+                            escapeText(volume.message())));
         }
     }
 

@@ -1,24 +1,25 @@
 package dev.custody.cli.files;
 
 import dev.custody.api.model.BackupChanges.Range;
+import dev.custody.cli.files.FileLister.Extent;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the files that differ between two snapshots of a disk. It reads their metadata, and no file's content. */
+/** Finds the files that differ between two snapshots of a disk, and names each changed part whose files it cannot list. */
 public final class DiskComparison {
-    private static final int SECTOR_BYTES = 512;
-    private static final Set<String> EXTENDED_PARTITION_TYPES = Set.of("0x5", "0xf", "0x85");
+    /** A partition without a signature was unused if this much of its start is zero. */
+    private static final long HEADER_BYTES = 1 << 20;
+
+    /** More changed bytes than this are reported without reading whether they differ. */
+    private static final long MAX_RANGE_COMPARISON_BYTES = 1L << 30;
 
     public enum Change {
         ADDED,
@@ -42,27 +43,36 @@ public final class DiskComparison {
             List<Range> ranges,
             @Nullable String message) {}
 
-    private record Partition(@Nullable Integer number, long offset, long length) {}
-
     private final Programs programs;
     private final ChangedRanges changes;
+    private final @Nullable MountedImage baseDisk;
+    private final @Nullable MountedImage laterDisk;
 
-    private DiskComparison(Programs programs, ChangedRanges changes) {
+    private DiskComparison(
+            Programs programs,
+            ChangedRanges changes,
+            @Nullable MountedImage baseDisk,
+            @Nullable MountedImage laterDisk) {
         this.programs = programs;
         this.changes = changes;
+        this.baseDisk = baseDisk;
+        this.laterDisk = laterDisk;
     }
 
-    /** {@code baseExportName} is null for a disk that was added. {@code ranges} cover all the two exports' differences. */
+    /** An export's name is null if that snapshot lacks the disk. {@code ranges} cover all the two exports' differences. */
     public static List<Volume> compareExports(
-            URI gateway, @Nullable String baseExportName, String exportName, List<Range> ranges) throws IOException {
+            URI gateway, @Nullable String baseExportName, @Nullable String laterExportName, List<Range> ranges)
+            throws IOException {
         if (ranges.isEmpty()) {
             return List.of();
         }
         Path directory = Files.createTempDirectory("custody-files-");
-        try (MountedImage disk = MountedImage.mountExport(directory, gateway, exportName);
+        try (MountedImage laterDisk =
+                        laterExportName == null ? null : MountedImage.mountExport(directory, gateway, laterExportName);
                 MountedImage baseDisk =
                         baseExportName == null ? null : MountedImage.mountExport(directory, gateway, baseExportName)) {
-            return new DiskComparison(new Programs(directory), new ChangedRanges(ranges)).compareDisks(baseDisk, disk);
+            return new DiskComparison(new Programs(directory), new ChangedRanges(ranges), baseDisk, laterDisk)
+                    .compareDisks();
         } finally {
             try (Stream<Path> paths = Files.list(directory)) {
                 for (Path path : paths.toList()) {
@@ -73,19 +83,20 @@ public final class DiskComparison {
         }
     }
 
-    private List<Volume> compareDisks(@Nullable MountedImage baseDisk, MountedImage disk) throws IOException {
-        List<Volume> volumes = new ArrayList<>();
-        List<Range> outsideRanges = new ArrayList<>();
-        long endOffset = 0;
-        for (Partition partition : listPartitions(disk)) {
-            outsideRanges.addAll(changes.listWithin(endOffset, partition.offset() - endOffset));
-            endOffset = Math.max(endOffset, partition.offset() + partition.length());
-            if (changes.countBytesWithin(partition.offset(), partition.length()) > 0) {
-                volumes.add(comparePartition(baseDisk, disk, partition));
+    private List<Volume> compareDisks() throws IOException {
+        List<Partition> basePartitions = baseDisk == null ? List.of() : Partition.listPartitions(programs, baseDisk);
+        List<Partition> laterPartitions = laterDisk == null ? List.of() : Partition.listPartitions(programs, laterDisk);
+        List<@Nullable Volume> volumes = new ArrayList<>();
+        for (Partition later : laterPartitions) {
+            volumes.add(comparePartitions(findPartition(basePartitions, later.offset()), later));
+        }
+        for (Partition base : basePartitions) {
+            if (findPartition(laterPartitions, base.offset()) == null && (laterDisk == null || !isUnused(base))) {
+                volumes.add(comparePartitions(base, null));
             }
         }
-        outsideRanges.addAll(changes.listWithin(endOffset, Files.size(disk.path()) - endOffset));
-        if (!outsideRanges.isEmpty()) {
+        List<Range> outsideRanges = listRangesOutside(laterDisk == null ? basePartitions : laterPartitions);
+        if (mayDiffer(outsideRanges)) {
             volumes.add(new Volume(
                     null,
                     "",
@@ -93,101 +104,130 @@ public final class DiskComparison {
                     outsideRanges,
                     "ranges outside the partitions have changed, as after an edit of their table"));
         }
-        return volumes;
+        return volumes.stream().filter(Objects::nonNull).toList();
     }
 
-    private Volume comparePartition(@Nullable MountedImage baseDisk, MountedImage disk, Partition partition)
+    /** The partitions have the same offset, and at most one is null. Returns null if nothing in them has changed. */
+    private @Nullable Volume comparePartitions(@Nullable Partition base, @Nullable Partition later) throws IOException {
+        Partition partition = later != null ? later : Objects.requireNonNull(base);
+        long baseLength = base == null ? 0 : base.length();
+        List<Range> ranges = changes.listWithin(partition.offset(), Math.max(partition.length(), baseLength));
+        boolean isInBoth = base != null && later != null && later.length() >= baseLength;
+        if (isInBoth && ranges.isEmpty()) {
+            return null;
+        }
+        if (base != null && base.type().equals("swap") && partition.type().equals("swap")) {
+            return new Volume(partition.number(), partition.type(), List.of(), ranges, null);
+        }
+        Volume volume = FileLister.findLister(partition.type()) == null
+                ? new Volume(
+                        partition.number(),
+                        partition.type(),
+                        List.of(),
+                        ranges,
+                        "it %s %s, and files are named only on ext4, XFS and NTFS"
+                                .formatted(later == null ? "was removed and held" : "holds", partition.describeType()))
+                : compareFileSystems(partition, base, later, ranges);
+        // An edit of the table removes or adds a partition without changing its bytes.
+        boolean isUnchanged = volume.message() != null
+                && volume.files().isEmpty()
+                && (isInBoth || partition.type().isEmpty())
+                && !mayDiffer(ranges);
+        return isUnchanged ? null : volume;
+    }
+
+    private Volume compareFileSystems(
+            Partition partition, @Nullable Partition base, @Nullable Partition later, List<Range> ranges)
             throws IOException {
-        String type = probeType(disk, partition);
-        List<Range> ranges = changes.listWithin(partition.offset(), partition.length());
-        FileLister lister = FileLister.findLister(type);
-        if (lister == null) {
+        List<String> omissions = new ArrayList<>();
+        FileLister baseLister = base == null ? null : FileLister.findLister(base.type());
+        FileLister laterLister = later == null ? null : FileLister.findLister(later.type());
+        if (base != null && baseLister == null && !isUnused(base)) {
+            omissions.add(
+                    "in the earlier snapshot it holds %s, so no deleted file is named".formatted(base.describeType()));
+        }
+        try (MountedImage baseImage = baseLister == null ? null : mountCopy(base);
+                MountedImage laterImage = laterLister == null ? null : mountCopy(later)) {
+            FileSystemComparison.Result result = new FileSystemComparison(programs, changes, partition.offset())
+                    .compareSides(createSide(baseLister, baseImage), createSide(laterLister, laterImage));
+            // Some tools skip what they cannot read.
+            for (MountedImage image : Stream.of(baseImage, laterImage, baseDisk, laterDisk)
+                    .filter(Objects::nonNull)
+                    .toList()) {
+                image.checkRequests();
+            }
+            omissions.addAll(result.omissions());
             return new Volume(
                     partition.number(),
-                    type,
+                    partition.type(),
+                    result.files(),
+                    List.of(),
+                    omissions.isEmpty() ? null : String.join("; ", omissions));
+        } catch (IOException exception) {
+            return new Volume(
+                    partition.number(),
+                    partition.type(),
                     List.of(),
                     ranges,
-                    "it holds %s, and files are named only on ext4, XFS and NTFS"
-                            .formatted(type.isEmpty() ? "no known file system" : type));
+                    "its files cannot be listed: " + exception.getMessage());
         }
-        Map<String, String> baseAttributes =
-                baseDisk == null ? new HashMap<>() : readAttributes(baseDisk, partition.offset());
-        List<ChangedFile> files = new ArrayList<>();
-        listFiles(lister, disk, partition, entry -> {
-            String attributes = baseAttributes.remove(entry.path());
-            long writtenBytes = entry.extents().stream()
-                    .mapToLong(extent ->
-                            changes.countBytesWithin(partition.offset() + extent.offsetBytes(), extent.lengthBytes()))
-                    .sum();
-            if (writtenBytes > 0 || !entry.attributes().equals(attributes)) {
-                files.add(new ChangedFile(
-                        entry.path(), attributes == null ? Change.ADDED : Change.MODIFIED, writtenBytes));
+    }
+
+    private @Nullable MountedImage mountCopy(@Nullable Partition partition) throws IOException {
+        return partition == null
+                ? null
+                : partition.disk().mountWritableCopy(programs.directory(), partition.offset(), partition.length());
+    }
+
+    private List<Range> listRangesOutside(List<Partition> partitions) {
+        List<Range> ranges = new ArrayList<>();
+        long endOffset = 0;
+        for (Partition partition : partitions) {
+            ranges.addAll(changes.listWithin(endOffset, partition.offset() - endOffset));
+            endOffset = Math.max(endOffset, partition.offset() + partition.length());
+        }
+        ranges.addAll(changes.listWithin(endOffset, Long.MAX_VALUE - endOffset));
+        return ranges;
+    }
+
+    /** The ranges that a region lists can be equal in both snapshots, as after a reseed. */
+    private boolean mayDiffer(List<Range> ranges) throws IOException {
+        return ranges.stream().mapToLong(Range::lengthBytes).sum() > MAX_RANGE_COMPARISON_BYTES
+                || hasDifferentBytes(baseDisk, laterDisk, ranges);
+    }
+
+    private static boolean isUnused(Partition partition) throws IOException {
+        var header = new Range(partition.offset(), Math.min(HEADER_BYTES, partition.length()));
+        return partition.type().isEmpty() && !hasDifferentBytes(partition.disk(), null, List.of(header));
+    }
+
+    /** A null disk reads as zeroes. At most one is null. */
+    private static boolean hasDifferentBytes(
+            @Nullable MountedImage first, @Nullable MountedImage second, List<Range> ranges) throws IOException {
+        MountedImage anyDisk = first != null ? first : Objects.requireNonNull(second);
+        List<Extent> wholeDisk = List.of(new Extent(0, 0, Long.MAX_VALUE));
+        try (FileChannel firstImage = FileChannel.open((first == null ? anyDisk : first).path());
+                FileChannel secondImage = FileChannel.open((second == null ? anyDisk : second).path())) {
+            var firstContent = new FileContent(firstImage, first == null ? List.of() : wholeDisk);
+            var secondContent = new FileContent(secondImage, second == null ? List.of() : wholeDisk);
+            for (Range range : ranges) {
+                if (firstContent.differsWithin(secondContent, range.offsetBytes(), range.lengthBytes())) {
+                    return true;
+                }
             }
-        });
-        baseAttributes.keySet().forEach(path -> files.add(new ChangedFile(path, Change.DELETED, 0)));
-        files.sort(Comparator.comparing(ChangedFile::path));
-        return new Volume(
-                partition.number(),
-                type,
-                files,
-                List.of(),
-                lister.replaysJournal()
-                        ? null
-                        : "the %s journal is not replayed, so the list can be wrong for files that changed in the minute before either snapshot"
-                                .formatted(type));
-    }
-
-    /** Returns the attributes by path of the files in the partition at {@code offset}. */
-    private Map<String, String> readAttributes(MountedImage disk, long offset) throws IOException {
-        Map<String, String> attributesByPath = new HashMap<>();
-        for (Partition partition : listPartitions(disk)) {
-            FileLister lister = partition.offset() == offset ? FileLister.findLister(probeType(disk, partition)) : null;
-            if (lister != null) {
-                listFiles(lister, disk, partition, entry -> attributesByPath.put(entry.path(), entry.attributes()));
-            }
-        }
-        return attributesByPath;
-    }
-
-    private void listFiles(
-            FileLister lister, MountedImage disk, Partition partition, Consumer<FileLister.Entry> consumer)
-            throws IOException {
-        try (MountedImage image =
-                disk.mountWritableCopy(programs.directory(), partition.offset(), partition.length())) {
-            lister.listFiles(programs, image.path(), consumer);
+            return false;
         }
     }
 
-    private List<Partition> listPartitions(MountedImage disk) throws IOException {
-        List<Partition> partitions = programs.readOutput(
-                        Set.of(0, 1),
-                        "partx",
-                        "--raw",
-                        "--noheadings",
-                        "--output=NR,START,SECTORS,TYPE",
-                        disk.path().toString())
-                .lines()
-                .map(line -> line.split(" ", -1))
-                .filter(columns -> !EXTENDED_PARTITION_TYPES.contains(columns[3]))
-                .map(columns -> new Partition(
-                        Integer.valueOf(columns[0]),
-                        Long.parseLong(columns[1]) * SECTOR_BYTES,
-                        Long.parseLong(columns[2]) * SECTOR_BYTES))
-                .sorted(Comparator.comparingLong(Partition::offset))
-                .toList();
-        return partitions.isEmpty() ? List.of(new Partition(null, 0, Files.size(disk.path()))) : partitions;
+    private static @Nullable Partition findPartition(List<Partition> partitions, long offset) {
+        return partitions.stream()
+                .filter(partition -> partition.offset() == offset)
+                .findFirst()
+                .orElse(null);
     }
 
-    /** blkid exits with 2 if it finds no signature, and with 8 if it finds several. */
-    private String probeType(MountedImage disk, Partition partition) throws IOException {
-        return programs.readOutput(
-                Set.of(0, 2, 8),
-                "blkid",
-                "--probe",
-                "--offset=" + partition.offset(),
-                "--size=" + partition.length(),
-                "--match-tag=TYPE",
-                "--output=value",
-                disk.path().toString());
+    private static FileSystemComparison.@Nullable Side createSide(
+            @Nullable FileLister lister, @Nullable MountedImage image) {
+        return lister == null || image == null ? null : new FileSystemComparison.Side(lister, image.path());
     }
 }

@@ -1,6 +1,5 @@
 package dev.custody.cli.files;
 
-import dev.custody.api.model.BackupChanges.Range;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,13 +8,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists everything but the directories of one kind of file system. */
 interface FileLister {
+    /** {@code volumeOffset} counts from the start of the file system. */
+    record Extent(long fileOffset, long volumeOffset, long lengthBytes) {}
+
+    /** The metadata record that holds a small file's content, and the command that prints that content. */
+    record ResidentData(List<Extent> recordExtents, List<String> printCommand) {}
+
     /**
      * One file.
      *
-     * @param attributes equal in two snapshots unless the file's identity, size or times of change differ
-     * @param extents where its data is, from the start of the file system
+     * @param path has one character for each byte
+     * @param attributes equal in two snapshots unless the file's identity, owner, mode, size or times of change differ
+     * @param extents where its data is; the rest reads as zeroes
+     * @param encryptedDirectory the part of {@code path} after which the names are ciphertext; null if none is
      */
-    record Entry(String path, String attributes, List<Range> extents) {}
+    record Entry(
+            String path,
+            String attributes,
+            long sizeBytes,
+            List<Extent> extents,
+            @Nullable ResidentData residentData,
+            @Nullable String encryptedDirectory) {}
 
     /** Returns null for a {@code type}, as blkid names it, that cannot be read. */
     static @Nullable FileLister findLister(String type) {
@@ -27,11 +40,9 @@ interface FileLister {
         };
     }
 
-    /** Returns whether the listing includes the changes that are only in the file system's journal. */
-    default boolean replaysJournal() {
-        return false;
-    }
+    /** Replays the journal into {@code image} if possible. Returns why a listing can still lack changes, or null. */
+    @Nullable
+    String recoverImage(Programs programs, Path image) throws IOException;
 
-    /** May write to {@code image}. */
     void listFiles(Programs programs, Path image, Consumer<Entry> consumer) throws IOException;
 }

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** An NBD export as a file, through nbdfuse, so that tools transfer only the blocks that they read. */
-record MountedImage(Path path, Process process) implements AutoCloseable {
+record MountedImage(Path path, Process process, Path errorFile) implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
     private static final Duration MOUNT_TIMEOUT = Duration.ofMinutes(2);
 
@@ -34,6 +34,18 @@ record MountedImage(Path path, Process process) implements AutoCloseable {
         String options = "driver=raw,offset=%s,size=%s,file.locking=off,file.filename=%s"
                 .formatted(offset, length, escapeOption(path));
         return mountImage(directory, List.of("--snapshot", options));
+    }
+
+    /** Throws if a read or write of this image has failed. nbdfuse logs each failure under the name of libnbd's function. */
+    void checkRequests() throws IOException {
+        for (String line : Programs.readMessages(errorFile).lines().toList()) {
+            if (line.startsWith("nbd_")) {
+                throw new IOException("a request to the disk has failed: " + line);
+            }
+        }
+        if (!process.isAlive()) {
+            throw Programs.createFailure("nbdfuse", process, errorFile);
+        }
     }
 
     @Override
@@ -61,7 +73,7 @@ record MountedImage(Path path, Process process) implements AutoCloseable {
                 "--image-opts"));
         command.addAll(serverArguments);
         var image = new MountedImage(
-                imageFile, Programs.prepareProcess(command, errorFile).start());
+                imageFile, Programs.prepareProcess(command, errorFile).start(), errorFile);
         try {
             for (var deadline = new Deadline(MOUNT_TIMEOUT); !Files.exists(pidFile); deadline.sleepFor(POLL_INTERVAL)) {
                 if (!image.process.isAlive() || deadline.hasExpired()) {

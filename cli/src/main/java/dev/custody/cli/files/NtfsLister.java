@@ -1,6 +1,8 @@
 package dev.custody.cli.files;
 
-import dev.custody.api.model.BackupChanges.Range;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -11,64 +13,150 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
 
 /** Reads NTFS with The Sleuth Kit's fiwalk. Only Windows can replay its journal. */
 final class NtfsLister implements FileLister {
     private static final List<String> ATTRIBUTE_NAMES = List.of("inode", "seq", "filesize", "mtime", "ctime");
+    private static final Set<String> OTHER_FIELD_NAMES = Set.of("filename", "name_type");
+
+    /** Directories, and the entries that The Sleuth Kit invents. */
+    private static final Set<String> SKIPPED_NAME_TYPES = Set.of("d", "v", "V");
+
+    /** The system files have the first records, or are in {@code $Extend}. */
+    private static final long FIRST_USER_RECORD = 16;
+
+    /** The exit codes of ntfs-3g.probe for a hibernated volume, and for one that was not unmounted. */
+    private static final Set<Integer> UNCLEAN_EXIT_CODES = Set.of(14, 15);
+
+    private static final Pattern RECORD_SIZE = Pattern.compile("Size of MFT Entries: (\\d+)");
+
+    private record FileObject(
+            String path,
+            String nameType,
+            long recordNumber,
+            String attributes,
+            long sizeBytes,
+            List<Extent> extents,
+            boolean isResident) {}
+
+    @Override
+    public @Nullable String recoverImage(Programs programs, Path image) throws IOException {
+        int exitCode = programs.readExitCode("ntfs-3g.probe", "--readwrite", image.toString());
+        if (exitCode == 0) {
+            return null;
+        }
+        return UNCLEAN_EXIT_CODES.contains(exitCode)
+                ? "the ntfs journal holds changes, which only Windows can replay"
+                : "the state of the ntfs journal is unknown, because ntfs-3g.probe ended with exit_code=" + exitCode;
+    }
 
     @Override
     public void listFiles(Programs programs, Path image, Consumer<Entry> consumer) throws IOException {
-        // Allocated files of any size, without system files, content or digests, as XML.
-        List<String> command = List.of("fiwalk", "-O", "-G0", "-I", "-g", "-z", "-x", image.toString());
-        if (programs.runProgram(command, List.of(), Set.of(0), stdout -> parseDocument(stdout, consumer)) == 0) {
-            throw new IOException("fiwalk found no root directory");
+        // Allocated files of any size, without content or digests, as XML. -I would skip every name that starts with $.
+        List<String> command = List.of("fiwalk", "-O", "-G0", "-g", "-z", "-x", image.toString());
+        List<FileObject> files = programs.runProgram(command, List.of(), Set.of(0), NtfsLister::parseDocument);
+        List<Extent> tableExtents = files.stream()
+                .filter(file -> file.path().equals("/$MFT"))
+                .findFirst()
+                .orElseThrow(() -> new IOException("fiwalk found no master file table"))
+                .extents();
+        Matcher recordSize = RECORD_SIZE.matcher(programs.readOutput(Set.of(0), "fsstat", image.toString()));
+        if (!recordSize.find()) {
+            throw new IOException("fsstat printed no size of the master file table's records");
+        }
+        long recordBytes = Long.parseLong(recordSize.group(1));
+        for (FileObject file : files) {
+            if (!SKIPPED_NAME_TYPES.contains(file.nameType())
+                    && file.recordNumber() >= FIRST_USER_RECORD
+                    && !file.path().startsWith("/$Extend/")) {
+                ResidentData residentData = file.isResident()
+                        ? new ResidentData(
+                                sliceExtents(tableExtents, file.recordNumber() * recordBytes, recordBytes),
+                                List.of("icat", image.toString(), String.valueOf(file.recordNumber())))
+                        : null;
+                consumer.accept(new Entry(
+                        file.path(), file.attributes(), file.sizeBytes(), file.extents(), residentData, null));
+            }
         }
     }
 
-    /** Returns the number of files and directories. */
-    private static int parseDocument(InputStream document, Consumer<Entry> consumer) throws IOException {
+    private static List<Extent> sliceExtents(List<Extent> extents, long offset, long length) {
+        List<Extent> parts = new ArrayList<>();
+        for (Extent extent : extents) {
+            long startOffset = Math.max(offset, extent.fileOffset());
+            long endOffset = Math.min(offset + length, extent.fileOffset() + extent.lengthBytes());
+            if (startOffset < endOffset) {
+                parts.add(new Extent(
+                        startOffset - offset,
+                        extent.volumeOffset() + startOffset - extent.fileOffset(),
+                        endOffset - startOffset));
+            }
+        }
+        return parts;
+    }
+
+    private static List<FileObject> parseDocument(InputStream document) throws IOException {
         XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
-        int objectCount = 0;
+        List<FileObject> files = new ArrayList<>();
         try {
             for (XMLStreamReader reader = factory.createXMLStreamReader(document); reader.hasNext(); reader.next()) {
                 if (reader.isStartElement() && reader.getLocalName().equals("fileobject")) {
-                    parseFile(reader, consumer);
-                    objectCount++;
+                    files.add(parseFile(reader));
+                } else if (reader.getEventType() == XMLStreamReader.COMMENT
+                        && reader.getText().contains("TSK_Error")) {
+                    throw new IOException("fiwalk reported an error:" + reader.getText());
                 }
             }
         } catch (XMLStreamException exception) {
             throw new IOException("fiwalk's output is malformed: " + exception.getMessage(), exception);
         }
-        return objectCount;
+        return files;
     }
 
-    private static void parseFile(XMLStreamReader reader, Consumer<Entry> consumer) throws XMLStreamException {
+    private static FileObject parseFile(XMLStreamReader reader) throws XMLStreamException, IOException {
         Map<String, String> fields = new HashMap<>();
-        List<Range> extents = new ArrayList<>();
+        List<Extent> extents = new ArrayList<>();
+        boolean isResident = false;
         while (reader.next() != XMLStreamReader.END_ELEMENT
                 || !reader.getLocalName().equals("fileobject")) {
             String name = reader.isStartElement() ? reader.getLocalName() : "";
-            if (ATTRIBUTE_NAMES.contains(name) || name.equals("filename") || name.equals("name_type")) {
+            if (ATTRIBUTE_NAMES.contains(name) || OTHER_FIELD_NAMES.contains(name)) {
+                // The file's own inode follows that of its parent.
                 fields.put(name, reader.getElementText());
             } else if (name.equals("byte_run")) {
                 String offset = reader.getAttributeValue(null, "img_offset");
-                // A resident file shares its 4 KiB block with other files' records.
-                if (offset != null && !"resident".equals(reader.getAttributeValue(null, "type"))) {
+                if ("resident".equals(reader.getAttributeValue(null, "type"))) {
+                    isResident = true;
+                } else if (offset != null) {
                     String length = Objects.requireNonNullElse(
                             reader.getAttributeValue(null, "len"), reader.getAttributeValue(null, "uncompressed_len"));
-                    extents.add(new Range(Long.parseLong(offset), Long.parseLong(length)));
+                    extents.add(new Extent(
+                            Long.parseLong(reader.getAttributeValue(null, "file_offset")),
+                            Long.parseLong(offset),
+                            Long.parseLong(length)));
                 }
             }
         }
-        if ("r".equals(fields.get("name_type"))) {
-            consumer.accept(new Entry(
-                    "/" + fields.get("filename"),
-                    ATTRIBUTE_NAMES.stream().map(fields::get).toList().toString(),
-                    extents));
+        String path = FileNames.unescapeBytes(new String(("/" + fields.get("filename")).getBytes(UTF_8), ISO_8859_1));
+        String sizeBytes = fields.get("filesize");
+        String recordNumber = fields.get("inode");
+        if (sizeBytes == null || recordNumber == null) {
+            throw new IOException("the record of %s cannot be read".formatted(FileNames.formatPath(path)));
         }
+        return new FileObject(
+                path,
+                fields.getOrDefault("name_type", ""),
+                Long.parseLong(recordNumber),
+                ATTRIBUTE_NAMES.stream().map(fields::get).toList().toString(),
+                Long.parseLong(sizeBytes),
+                extents,
+                isResident);
     }
 }

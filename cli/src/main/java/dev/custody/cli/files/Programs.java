@@ -8,9 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Runs file system tools. Their input and their error messages pass through files in {@code directory}. */
 record Programs(Path directory) {
+    static final Pattern NO_MESSAGE = Pattern.compile("");
+
     interface OutputParser<T> {
         T parseOutput(InputStream stdout) throws IOException;
     }
@@ -21,6 +24,15 @@ record Programs(Path directory) {
                 List.of(),
                 expectedExitCodes,
                 stdout -> new String(stdout.readAllBytes(), UTF_8).strip());
+    }
+
+    int readExitCode(String... command) throws IOException {
+        return prepareProcess(List.of(command), directory.resolve("stderr"))
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start()
+                .onExit()
+                .join()
+                .exitValue();
     }
 
     <T> T runProgram(
@@ -42,6 +54,24 @@ record Programs(Path directory) {
         }
     }
 
+    /** Returns what the last program wrote to its standard error. */
+    String readLastMessages() throws IOException {
+        return readMessages(directory.resolve("stderr"));
+    }
+
+    /** Throws unless each line of {@link #readLastMessages} matches {@code expectedMessage}. */
+    void checkLastMessages(String program, Pattern expectedMessage) throws IOException {
+        for (String line : readLastMessages().lines().toList()) {
+            if (!expectedMessage.matcher(line).matches()) {
+                throw new IOException("%s reported an error: %s".formatted(program, line));
+            }
+        }
+    }
+
+    static String readMessages(Path errorFile) throws IOException {
+        return new String(Files.readAllBytes(errorFile), UTF_8).strip();
+    }
+
     static ProcessBuilder prepareProcess(List<String> command, Path errorFile) {
         var builder = new ProcessBuilder(command).redirectError(errorFile.toFile());
         builder.environment().put("LC_ALL", "C");
@@ -49,7 +79,7 @@ record Programs(Path directory) {
     }
 
     static IOException createFailure(String program, Process process, Path errorFile) throws IOException {
-        return new IOException("%s ended with exit_code=%d: %s"
-                .formatted(program, process.exitValue(), new String(Files.readAllBytes(errorFile), UTF_8).strip()));
+        return new IOException(
+                "%s ended with exit_code=%d: %s".formatted(program, process.exitValue(), readMessages(errorFile)));
     }
 }

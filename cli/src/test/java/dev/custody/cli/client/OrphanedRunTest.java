@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrphanedRunTest {
     private static final String BACKUP_ID = "orders.e1-00000001";
@@ -30,9 +29,6 @@ class OrphanedRunTest {
     Path directory;
 
     @Test
-    @ExpectedToFail(
-            value = "every run writes to the same ID.partial, which the orphan has open",
-            withExceptions = AssertionError.class)
     void storesOnlyOutputOfSuccessfulRun() throws IOException {
         ShellScripts.runScript(directory, "mkfifo resume finished");
         var runner = BackupProcessRunner.openDirectory(directory, List.of("bash", "-c", COMMAND, directory.toString()));
@@ -46,5 +42,30 @@ class OrphanedRunTest {
         }
 
         assertThat(directory.resolve(BACKUP_ID + ".out")).hasContent("current row");
+    }
+
+    @Test
+    void distrustsResultThatDiffersFromItsDigest() throws IOException {
+        var runner = BackupProcessRunner.openDirectory(directory, List.of("echo", "row"));
+        runner.runProcess(BACKUP_ID, Map.of());
+        ShellScripts.runScript(directory, "sha256sum --check *.sha256");
+        assertThat(runner.hasSucceeded(BACKUP_ID)).isTrue();
+
+        ShellScripts.runScript(directory, "truncate -s 2 $1.out", BACKUP_ID);
+
+        assertThat(runner.hasSucceeded(BACKUP_ID)).isFalse();
+        runner.renameUnverifiedResult(BACKUP_ID, _ -> {});
+        assertThat(directory.resolve(BACKUP_ID + ".out")).doesNotExist();
+        assertThat(ShellScripts.runScript(directory, "cat *.unverified")).isEqualTo("ro");
+    }
+
+    @Test
+    void storesOutputThatBackgroundProcessPrintsAfterExit() throws IOException {
+        String script = "(while kill -0 $$; do sleep 0.01; done; sleep 0.2; echo row) &";
+
+        BackupProcessRunner.openDirectory(directory, List.of("bash", "-c", script))
+                .runProcess(BACKUP_ID, Map.of());
+
+        assertThat(directory.resolve(BACKUP_ID + ".out")).hasContent("row");
     }
 }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stand-down's backup was restored in place, which made a backup of the former survivor. */
 class UndoneRestoreComparisonTest {
@@ -69,9 +68,6 @@ class UndoneRestoreComparisonTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a backup's own fork is used, and a restore's backup has none",
-            withExceptions = AssertionError.class)
     void comparesFormerSurvivorWithForkOfRestoredBackup() {
         ObjectNode backup = Json.MAPPER.valueToTree(ApiSamples.createBackup(RESTORE_ID, "north"));
         backup.put("cause", "restore_in_place")

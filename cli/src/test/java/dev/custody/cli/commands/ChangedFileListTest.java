@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Runs {@code backup changes --files --since} on the images {@code earlier.img} and {@code later.img}. The command is a child
@@ -87,9 +86,6 @@ class ChangedFileListTest {
 
     /** Every read of a directory fails, as it does for an export whose node has died. */
     @Test
-    @ExpectedToFail(
-            value = "the exit codes of partx and blkid after a read error are taken for an absent file system",
-            withExceptions = AssertionError.class)
     void failsWhenDiskCannotBeRead() throws IOException {
         ShellScripts.runScript(directory, "mkdir earlier.img later.img; touch {earlier,later}.img/entry");
 
@@ -99,9 +95,6 @@ class ChangedFileListTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "XfsLister takes a file's type from its directory entry, which has none",
-            withExceptions = AssertionError.class)
     void listsFileInSubdirectoryOfXfsWithoutFtype() throws IOException {
         ShellScripts.runScript(directory, """
                 create_image() {
@@ -118,7 +111,6 @@ class ChangedFileListTest {
     }
 
     @Test
-    @ExpectedToFail(value = "fiwalk -I skips every name that starts with $", withExceptions = AssertionError.class)
     void listsNtfsFileWhoseNameStartsWithDollarSign() throws IOException {
         ShellScripts.runScript(directory, """
                 truncate -s 4M earlier.img
@@ -133,36 +125,23 @@ class ChangedFileListTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the later backup's disks are compared", withExceptions = AssertionError.class)
     void reportsRemovedDisk() throws IOException {
         createExt4Images("echo old >a", "-b 4096");
         setBackup(EARLIER_ID, "data", "archive");
 
-        assertThat(listFiles(List.of()))
-                .satisfiesAnyOf(
-                        report -> assertThat(report.files()).containsExactly("deleted /a"),
-                        report -> assertThat(report.warnings()).contains("archive"));
+        assertThat(listFiles(List.of())).isEqualTo(new Report(ExitCode.DONE, List.of("deleted /a"), ""));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "names are decoded as UTF-8 with replacement, so paths collide",
-            withExceptions = AssertionError.class)
     void distinguishesLatin1Names() throws IOException {
         createExt4Images(
                 "for name in $'M\\xfcller' $'M\\xf6ller' $'B\\xe4r' $'B\\xf6r'; do echo old >$name; done", "-b 4096");
         ShellScripts.runScript(directory, "debugfs -w -R $'rm /M\\xfcller' later.img; rm root/*");
 
-        assertThat(listFiles(listDifferingBlocks()).files())
-                .singleElement()
-                .asString()
-                .startsWith("deleted /M");
+        assertThat(listFiles(listDifferingBlocks()).files()).containsExactly("deleted /M\\xfcller");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "debugfs prints all encrypted names of one length alike, so paths collide",
-            withExceptions = AssertionError.class)
     void reportsDeletionInEncryptedDirectory() throws IOException {
         createExt4Images("mkdir payroll; for name in a b c; do echo old >payroll/$name; done", "-b 4096 -O encrypt");
         editLaterImage("rm /payroll/a");
@@ -171,19 +150,13 @@ class ChangedFileListTest {
                 directory,
                 "for image in *.img; do debugfs -w -R 'set_inode_field /payroll flags 0x80800' $image; done");
 
-        assertThat(listFiles(listDifferingBlocks()))
-                .satisfiesAnyOf(
-                        report -> assertThat(report.files())
-                                .singleElement()
-                                .asString()
-                                .startsWith("deleted /payroll/"),
-                        report -> assertThat(report.warnings()).contains("encrypt"));
+        Report report = listFiles(listDifferingBlocks());
+
+        assertThat(report.files()).containsExactly("deleted /payroll/YQ");
+        assertIncomplete(report, "the names in /payroll are encrypted");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a file counts as modified if it overlaps a changed 4 KiB block",
-            withExceptions = AssertionError.class)
     void omitsUntouchedFilesOfExt4WithSmallBlocks() throws IOException {
         createExt4Images("for name in {a..i}; do echo old >$name; done", "-b 1024");
         editLaterImage("zap_block -f /e -p 1 0");
@@ -193,15 +166,100 @@ class ChangedFileListTest {
 
     /** After a reseed, the region lists every block as changed. */
     @Test
-    @ExpectedToFail(
-            value = "a file counts as modified if it overlaps a listed range, whatever its content",
-            withExceptions = AssertionError.class)
     void omitsUntouchedFilesWhenRangesAreSuperset() throws IOException {
         createExt4Images("for name in a b c; do echo old >$name; done", "-b 4096");
         editLaterImage("zap_block -f /a -p 1 0");
         var wholeDisk = new BackupChanges.Range(0, Files.size(directory.resolve("later.img")));
 
         assertThat(listFiles(List.of(wholeDisk)).files()).containsExactly("modified /a");
+    }
+
+    @Test
+    void comparesContentOfMovedExtentsOnlyUpToFileSize() throws IOException {
+        createExt4Images("for name in a b c; do echo old >$name; done", "-b 4096 -O ^extent,^64bit");
+        ShellScripts.runScript(directory, """
+                echo old | dd of=later.img bs=4096 seek=4000 conv=notrunc
+                echo new | dd of=later.img bs=4096 seek=4001 conv=notrunc
+                """);
+        editLaterImage(
+                "set_inode_field /a block[0] 4000\nset_inode_field /b block[0] 4001\nzap_block -f /c -o 9 -l 1 -p 1 0");
+
+        assertThat(listFiles(listDifferingBlocks()).files()).containsExactly("modified /b");
+    }
+
+    @Test
+    void listsNtfsFileWhoseResidentContentAloneDiffers() throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s 4M earlier.img
+                mkntfs -q -F -f earlier.img
+                echo amount=100 >content && ntfscp earlier.img content 'a\\b'
+                echo other >content && ntfscp earlier.img content kept
+                LC_ALL=C sed s/amount=100/amount=900/ earlier.img >later.img
+                """);
+
+        assertThat(listFiles(listDifferingBlocks()))
+                .isEqualTo(new Report(ExitCode.DONE, List.of("modified /a\\b"), ""));
+    }
+
+    @Test
+    void failsWhenJournalCanHoldFastCommits() throws IOException {
+        createExt4Images("echo old >a", "-b 4096 -O fast_commit");
+        editLaterImage("feature needs_recovery");
+
+        assertIncomplete(listFiles(listDifferingBlocks()), "fast commits");
+    }
+
+    /** Only a kernel writes XFS transactions, so a fake xfs_logprint prints them. */
+    @Test
+    void failsWhenXfsJournalHoldsMoreThanSuperblocks() throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s 300M earlier.img
+                mkfs.xfs -q earlier.img
+                cp --sparse=always earlier.img later.img
+                xfs_db -x -c 'label later' later.img
+                printf '%s\\n' '#!/bin/sh' 'cat transactions' >bin/xfs_logprint
+                chmod +x bin/xfs_logprint
+                printf '%s\\n' '    log tail: 8 head: 12 state: <DIRTY>' 'BUF: cnt:2 total:2 a:0x1 len:24' \\
+                  '  BUF:  #regs:2   start blkno:0x0   len:1   bmap size:1' '  SUPER Block Buffer:' >transactions
+                """);
+        var superblock = List.of(new BackupChanges.Range(0, BLOCK_BYTES));
+        assertThat(listFiles(superblock)).isEqualTo(new Report(ExitCode.DONE, List.of(), ""));
+
+        ShellScripts.runScript(directory, "echo 'INO: cnt:3 total:3 a:0x2 len:56' >>transactions");
+
+        assertIncomplete(listFiles(superblock), "the xfs journal holds changes");
+    }
+
+    @Test
+    void failsWhenDirectoryBlockIsDamaged() throws IOException {
+        createExt4Images("mkdir d; touch d/file-{1..200}", "-b 1024");
+        editLaterImage("zap_block -f /d 2");
+
+        assertIncomplete(listFiles(listDifferingBlocks()), "debugfs reported an error");
+    }
+
+    @Test
+    void failsWhenEarlierContentIsUnknown() throws IOException {
+        createExt4Images("echo old >a", "-b 4096");
+        ShellScripts.runScript(directory, "yes | head -c 16M >earlier.img");
+
+        Report report = listFiles(listDifferingBlocks());
+
+        assertThat(report.files()).containsExactly("added /a");
+        assertIncomplete(report, "in the earlier snapshot it holds no known file system");
+    }
+
+    @Test
+    void listsFilesOfNewFileSystemOnUnusedDisk() throws IOException {
+        createExt4Images("echo old >a", "-b 4096");
+        ShellScripts.runScript(directory, "rm earlier.img; truncate -s 16M earlier.img");
+
+        assertThat(listFiles(listDifferingBlocks())).isEqualTo(new Report(ExitCode.DONE, List.of("added /a"), ""));
+    }
+
+    private static void assertIncomplete(Report report, String expectedWarning) {
+        assertThat(report.warnings()).contains(expectedWarning);
+        assertThat(report.exitCode()).isEqualTo(ExitCode.ERROR);
     }
 
     /** Creates two equal images with the files that {@code script} writes. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.custody.api.model.Json;
+import dev.custody.cli.ExitCode;
 import dev.custody.lab.harness.CommandOutput;
 import dev.custody.lab.harness.Operator;
 import dev.custody.lab.harness.TestCluster;
@@ -83,8 +85,9 @@ class ChangedFilesIT {
         operator.healLink(NORTH);
         String backupId = operator.resyncGroup(NORTH);
 
-        JsonNode disks =
-                cluster.runCustodyJson("backup", "changes", backupId, "--files").requiredAt("/results/0/disks");
+        CommandOutput json = cluster.runCustody("backup", "changes", backupId, "--files", "--json")
+                .assertExitCode(ExitCode.ERROR);
+        JsonNode disks = Json.MAPPER.readTree(json.stdout()).requiredAt("/results/0/disks");
 
         assertThat(disks.findValuesAsText("type")).containsExactly("ext4", "ntfs", "", "xfs");
         assertThat(listFiles(disks.requiredAt("/0/volumes/0")))
@@ -101,10 +104,12 @@ class ChangedFilesIT {
         assertThat(listFiles(disks.requiredAt("/1/volumes/0"))).containsExactly("modified /directory/overwritten 4096");
 
         CommandOutput text =
-                cluster.runCustody("backup", "changes", backupId, "--files").assertSuccess();
+                cluster.runCustody("backup", "changes", backupId, "--files").assertExitCode(ExitCode.ERROR);
         assertThat(text.stdout()).contains("8 changed files").doesNotContain("\033");
-        assertThat(text.stderr())
-                .contains("partition 3: it holds no known file system", "the xfs journal is not replayed");
+        assertThat(text.stderr().lines().filter(line -> line.startsWith("warning")))
+                .singleElement()
+                .asString()
+                .contains("partition 3: it holds no known file system");
     }
 
     private void runScript(String script) throws IOException, InterruptedException {
