@@ -10,9 +10,9 @@
 | The Sleuth Kit for everything | 64,000 ext4 entries in 2.2 s (measured), but it has no XFS, and stopped listing a file's extents at a hole of 1 GiB. Used for NTFS only, where the times cover that case |
 | `debugfs` and `xfs_db` over `nbdfuse`, one run for each directory level | Chosen |
 
-Both snapshots are listed, so deletions appear. A file also counts if its extents meet a changed range.
+Both snapshots are listed, so deletions appear. If a file's attributes are equal and its extents meet a changed range, its content decides.
 
 **Measured** on a shared machine, with ext4 and XFS mounted by Linux over NBD, 21,000 entries each, and eight changes after which only `sync` ran: 20 s for the four listings.
-ext4 gave exactly the eight. XFS gave one, because the rest was only in its journal, and all eight after a freeze. The warning for XFS and NTFS therefore stays.
+ext4 gave exactly the eight. XFS gave one, because the rest was only in its journal, and all eight after a freeze. A journal that holds changes therefore makes the command fail.
 
 **Wrong guess.** The first version passed URLs to `nbdfuse`, and worked only without TLS: that program takes no credentials from a URL. QEMU now makes the connection.

@@ -1,7 +1,11 @@
-# The changed files of an encrypted directory are wrong (open)
+# An encrypted directory gave wrong files
 
-Found by a model tester of 0.4.0, with `encrypted_directory_gives_wrong_files`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `encrypted_directory_gives_wrong_files`. One deletion appeared as eight additions and a modification.
 
-**Cause,** according to the tester. `debugfs` prints a placeholder for each name, and equal placeholders are taken for one file.
+**Cause.** `debugfs` prints all encrypted names of one length alike.
 
-**Test.** `ChangedFileListTest`, expected to fail.
+**Fix.** `ls -r` gives the ciphertext, which is compared and printed in Base64. A change in such a directory names it, and gives exit code 1.
+
+**Test.** `ChangedFileListTest.reportsDeletionInEncryptedDirectory`.
+
+**Cost.** The files' real names need the key and a kernel.

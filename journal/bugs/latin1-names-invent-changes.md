@@ -1,7 +1,11 @@
-# Names that are not UTF-8 give wrong changes (open)
+# Names that are not UTF-8 hid and invented changes
 
-Found by a model tester of 0.4.0, with `latin1_names_invent_changes`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `latin1_names_invent_changes`. A deletion was missing, and two untouched files were listed.
 
-**Cause,** according to the tester. Decoding maps different names to one key.
+**Cause.** Paths were decoded with replacement characters before they were compared.
 
-**Test.** `ChangedFileListTest`, expected to fail.
+**Fix.** They are compared as bytes, and printed with `\xNN` if they are not UTF-8.
+
+**Test.** `ChangedFileListTest.distinguishesLatin1Names`.
+
+**Cost.** None.

@@ -1,7 +1,11 @@
-# NTFS names that start with `$` are not listed (open)
+# NTFS names that start with `$` were omitted
 
-Found by a model tester of 0.4.0, with `ntfs_dollar_names_are_omitted`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `ntfs_dollar_names_are_omitted`. Three changed files gave no row.
 
-**Cause,** according to the tester. The option that hides system files from `fiwalk` applies to every directory.
+**Cause.** `fiwalk -I` skips such names in every directory.
 
-**Test.** `ChangedFileListTest`, expected to fail.
+**Fix.** System files are recognized by their record number, or by being in `$Extend`. `fiwalk`'s escapes are undone. Its times have whole seconds, so a small file whose record differs is compared with `icat`.
+
+**Test.** `ChangedFileListTest.listsNtfsFileWhoseNameStartsWithDollarSign`.
+
+**Cost.** The recycle bin's files are listed. Each such small file costs two processes.

@@ -1,7 +1,11 @@
-# Two runs of `backup run` mix their output (open)
+# Two runs of `backup run` mixed their output
 
-Found by a model tester of 0.4.0, with `orphaned_run_corrupts_repeated_result`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `orphaned_run_corrupts_repeated_result`. `ID.out` had 27 rows of a killed command's child after its own 100.
 
-**Cause,** according to the tester. Both use one temporary file, which the first run's child still holds.
+**Cause.** Both wrote to `ID.partial`.
 
-**Test.** `OrphanedRunTest`, expected to fail.
+**Fix.** Each run writes to a file with a unique name, which is renamed when it is complete. `ID.err` is deleted and created again, and not truncated.
+
+**Test.** `OrphanedRunTest.storesOnlyOutputOfSuccessfulRun`.
+
+**Cost.** None.

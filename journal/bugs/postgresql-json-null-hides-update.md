@@ -1,7 +1,11 @@
-# A change between SQL NULL and JSON null is not listed (open)
+# An update between SQL NULL and JSON null was missed
 
-Found by a model tester of 0.4.0, with `postgresql_json_null_hides_update`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `postgresql_json_null_hides_update`. One update and one conflict were missing.
 
-**Cause,** according to the tester. The rows' conversion to JSON makes them equal.
+**Cause.** Rows were compared as `to_jsonb`, which also drops array bounds and repeated keys.
 
-**Test.** `PostgresqlRowChangesTest`, expected to fail.
+**Fix.** Rows are also compared as record text, which is printed where the JSON is equal. The session's settings are fixed, so that `ALTER DATABASE` on one side neither invents nor hides updates.
+
+**Test.** `PostgresqlRowChangesTest.listsUpdateFromJsonNullToSqlNull`.
+
+**Cost.** The dumps in `TMPDIR` take up to twice the space.

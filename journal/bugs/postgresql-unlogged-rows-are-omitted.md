@@ -1,7 +1,11 @@
-# Rows of unlogged tables are not listed (open)
+# Unlogged tables were skipped
 
-Found by a model tester of 0.4.0, with `postgresql_unlogged_rows_are_omitted`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `postgresql_unlogged_rows_are_omitted`. Two inserts gave no row and no message.
 
-**Cause,** according to the tester. The script selects only permanent tables.
+**Cause.** The dump selected only permanent tables.
 
-**Test.** `PostgresqlRowChangesTest`, expected to fail.
+**Fix.** They are dumped. Crash recovery empties them, which would hide or invent changes, so after one the script names each that had rows or has changed, and exits with 1.
+
+**Test.** `PostgresqlRowChangesTest.listsInsertIntoUnloggedTable`.
+
+**Cost.** A database that was running at a snapshot, and has rows in an unlogged table, gives exit code 1. Its other rows are in `ID.partial`.

@@ -1,7 +1,11 @@
-# Every file is listed as modified after a reseed (open)
+# Every file was `modified` after a reseed
 
-Found by a model tester of 0.4.0, with `reseed_invents_modified_files`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `reseed_invents_modified_files`. All 20 files were listed for one.
 
-**Cause,** according to the tester. An overlap with a rewritten range counts as a change, whatever the bytes.
+**Cause.** The region's ranges are a superset, and any overlap with them counted.
 
-**Test.** `ChangedFileListTest`, expected to fail.
+**Fix.** The content decides, as for [small blocks](small-blocks-invent-modified-files.md). Up to 1 GiB of ranges without files are compared too before they are reported.
+
+**Test.** `ChangedFileListTest.omitsUntouchedFilesWhenRangesAreSuperset`.
+
+**Cost.** Across a reseed, every unchanged file is read from both snapshots.

@@ -1,7 +1,11 @@
-# Neighbouring files are listed as modified with 1 KiB blocks (open)
+# Untouched files were `modified` on ext4 with 1 KiB blocks
 
-Found by a model tester of 0.4.0, with `small_blocks_invent_modified_files`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `small_blocks_invent_modified_files`. 34 files were listed for 10.
 
-**Cause,** according to the tester. Changed ranges are multiples of 4 KiB, and the bytes are not compared.
+**Cause.** Any overlap with a changed 4 KiB block counted.
 
-**Test.** `ChangedFileListTest`, expected to fail.
+**Fix.** If the attributes are equal, `FileContent` compares the bytes, after the replay of both journals. It also follows extents that have moved.
+
+**Test.** `ChangedFileListTest.omitsUntouchedFilesOfExt4WithSmallBlocks`.
+
+**Cost.** Those blocks are read from both snapshots, and the earlier snapshot's extents are kept in memory.

@@ -1,7 +1,11 @@
-# Rows with NULL in their key are merged (open)
+# Rows whose SQLite key contains NULL were merged
 
-Found by a model tester of 0.4.0, with `sqlite_null_key_hides_rows`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `sqlite_null_key_hides_rows`. One of four inserts was listed.
 
-**Cause,** according to the tester. The comparison assumes that a primary key is unique, which SQLite does not enforce for NULL.
+**Cause.** `compare.sql` kept one row for each key, and such keys can repeat.
 
-**Test.** `SqliteRowChangesTest`, expected to fail.
+**Fix.** These rows are identified by their content. All rows are also numbered within their key, so no repeated key drops one. An application's table that SQLite takes for a full-text index's shadow table is now compared, and so is `sqlite_schema`.
+
+**Test.** `SqliteRowChangesTest.listsEveryRowWithNullInItsPrimaryKey`.
+
+**Cost.** An update of such a row appears as a deletion and an insert.

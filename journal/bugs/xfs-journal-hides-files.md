@@ -1,7 +1,13 @@
-# Changes in XFS's journal are not listed (open)
+# Files that were only in the XFS journal were omitted
 
-Found by a model tester of 0.4.0, with `known_xfs_journal_hides_files`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `known_xfs_journal_hides_files`. None of eight synced files was listed, with exit code 0 and the warning that every XFS volume got.
 
-**Cause,** according to the tester. The file system is read without a replay of its journal.
+**Cause.** Only the kernel replays that journal.
 
-**Test.** None, because only a mounted file system writes such a journal.
+**Fix.** `xfs_logprint` tells whether either snapshot's journal holds changes, and `ntfs-3g.probe` does so for NTFS. If so, the list is marked as incomplete, with exit code 1. Otherwise there is no warning.
+
+**Test.** `ChangedFileListTest.failsWhenXfsJournalHoldsMoreThanSuperblocks`, with a fake `xfs_logprint`, written after the fix. A journal that Windows left dirty was not tested.
+
+**Cost.** A busy XFS or NTFS volume gives exit code 1. NTFS needs the package ntfs-3g.
+
+**What failed.** The state `DIRTY` alone is too strict: a frozen file system has it too, with only superblocks in its journal.

@@ -1,7 +1,11 @@
-# Subdirectories are skipped on XFS with `ftype=0` (open)
+# XFS with `ftype=0` had no subdirectories
 
-Found by a model tester of 0.4.0, with `xfs_without_ftype_hides_subdirectories`. No fix has been attempted.
+Found by a model tester of 0.4.0, with `xfs_without_ftype_hides_subdirectories`. A modified file below the root directory was not listed.
 
-**Cause,** according to the tester. The lister relies on a file type that those directory entries lack.
+**Cause.** The type came from the directory entry, which has none in this format.
 
-**Test.** `ChangedFileListTest`, expected to fail.
+**Fix.** The type always comes from the inode.
+
+**Test.** `ChangedFileListTest.listsFileInSubdirectoryOfXfsWithoutFtype`.
+
+**Cost.** The debugger runs twice for each level of directories.
