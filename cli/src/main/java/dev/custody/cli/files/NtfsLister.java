@@ -78,7 +78,12 @@ final class NtfsLister implements FileLister {
                 ResidentData residentData = file.isResident()
                         ? new ResidentData(
                                 sliceExtents(tableExtents, file.recordNumber() * recordBytes, recordBytes),
-                                List.of("icat", image.toString(), String.valueOf(file.recordNumber())))
+                                List.of(
+                                        "ntfscat",
+                                        "--force",
+                                        "--inode",
+                                        String.valueOf(file.recordNumber()),
+                                        image.toString()))
                         : null;
                 consumer.accept(new Entry(
                         file.path(), file.attributes(), file.sizeBytes(), file.extents(), residentData, null));
