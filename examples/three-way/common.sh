@@ -31,7 +31,7 @@ replay_journal() {
   grep -q '^Journal inode:' <<<"$superblock" || exit_with_error "the journal of $url is on another device"
   # Exit code 1 means that the journal was replayed. e2fsck also exits with 0 after some failures of the replay.
   if ! messages=$(LC_ALL=C e2fsck -p -E journal_only disk.raw 2>&1 || (($? == 1))) ||
-    grep -q -E '^e2fsck: |Journal checksum error|was corrupt' <<<"$messages"; then
+    [[ $messages =~ e2fsck:|Journal\ checksum\ error|was\ corrupt ]]; then
     exit_with_error "cannot replay the journal of $url: ${messages//$'\n'/ }"
   fi
 }
@@ -43,9 +43,9 @@ extract_directory() {
   nbdcopy "$url" disk.raw
   replay_journal "$url"
   mkdir extracted
-  # debugfs exits with 0 after an error too, and a full volume would lose a log file. Only root can keep the files' owners.
+  # debugfs exits with 0 after an error too, and a full volume would lose a log file or a here-string. Only root can keep the files' owners.
   messages=$(LC_ALL=C debugfs -R "rdump \"$directory\" extracted" disk.raw 2>&1)
-  if grep -v -e '^debugfs [0-9]' -e 'while changing ownership' <<<"$messages" >&2; then
+  if printf '%s\n' "$messages" | grep -v -e '^debugfs [0-9]' -e 'while changing ownership' >&2; then
     exit_with_error "cannot extract $directory from $url"
   fi
   mv "extracted/${directory##*/}" files

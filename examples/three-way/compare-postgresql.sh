@@ -7,14 +7,14 @@ set -euo pipefail
 source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/common.sh"
 (($# == 3)) || exit_with_error "usage: $0 DISK DATA_DIRECTORY DATABASE"
 ((EUID != 0)) || exit_with_error "PostgreSQL does not run as root; run this command as another user"
-database_name=$3
 
 # These override ALTER DATABASE and ALTER ROLE, so that equal values are printed alike on all sides, and no row is hidden.
 export PGOPTIONS="${PGOPTIONS:-} -c search_path=public -c timezone=GMT -c datestyle=ISO,MDY -c intervalstyle=postgres
   -c extra_float_digits=1 -c bytea_output=hex -c quote_all_identifiers=off -c standard_conforming_strings=on
   -c row_security=off -c statement_timeout=0 -c default_transaction_read_only=off"
-export PGUSER=${PGUSER:-postgres}
-unset PGCLIENTENCODING
+# A service, a host address or a connection string in --dbname would lead to another server than the copy.
+export PGUSER=${PGUSER:-postgres} PGDATABASE=$3
+unset PGSERVICE PGHOSTADDR PGCLIENTENCODING
 
 dump_rows() (
   local side=$1 program_directory lc_monetary cluster_state unlogged_files
@@ -37,7 +37,7 @@ dump_rows() (
   trap '"$program_directory/pg_ctl" stop --silent --mode immediate >&2' EXIT
   "$program_directory/pg_ctl" start --silent --timeout 86400 >&2
 
-  local psql=(psql --dbname "$database_name" --no-psqlrc --quiet --set ON_ERROR_STOP=1 --set "side=$side")
+  local psql=(psql --no-psqlrc --quiet --set ON_ERROR_STOP=1 --set "side=$side")
   "${psql[@]}" <<'SQL'
 COPY (
   SELECT 'omitted', format('prepared transaction %L', gid), '', '', 'it is neither committed nor rolled back, so its rows are not listed', ''
@@ -46,7 +46,7 @@ COPY (
 -- Their locks would block the dump.
 SELECT format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts WHERE database = current_database() \gexec
 SQL
-  "$program_directory/pg_dump" --dbname "$database_name" --schema-only --no-subscriptions | cat >schema.sql
+  "$program_directory/pg_dump" --schema-only --no-subscriptions | cat >schema.sql
   "${psql[@]}" --set "cluster_state=$cluster_state" --set "unlogged_files=$unlogged_files" --set "schema_file=$PWD/schema.sql" \
     <"$example_directory/dump-postgresql.sql"
 )

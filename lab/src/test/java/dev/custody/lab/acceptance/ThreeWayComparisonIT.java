@@ -106,7 +106,15 @@ class ThreeWayComparisonIT {
 
         cluster.runCustody("group", "delete", "postgresql", "--yes").assertSuccess();
         cluster.createGroup("postgresql", SOUTH, "1MiB", "data");
-        assertThat(cluster.runCustody("backup", "run", "--created-by", "incident", "--", "true")
+        assertThat(cluster.runCustody(
+                                "backup",
+                                "run",
+                                "--created-by",
+                                "incident",
+                                "--output-directory",
+                                getFile("deleted").toString(),
+                                "--",
+                                "true")
                         .assertExitCode(ExitCode.ERROR)
                         .stdout())
                 .contains("group postgresql has been deleted since");
