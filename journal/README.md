@@ -154,6 +154,7 @@ its time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs/
 
 - [Start-up time of a command](cli-start-up.md)
 - [How a command survives a node failure](client-failover.md)
+- [Silent regions, prompts and selections](silence-prompts-and-selections.md)
 - [What the console may state](console-knowledge.md)
 - [The console](console.md)
 - [The demo on two cores](demo.md)

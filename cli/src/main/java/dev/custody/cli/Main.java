@@ -108,7 +108,9 @@ public final class Main {
             commandIndex += arguments[commandIndex].equals("--config") ? 2 : 1;
         }
         List<String> ordered = new ArrayList<>(List.of(arguments));
-        Collections.rotate(ordered, commandIndex < arguments.length ? -commandIndex : 0);
+        // The arguments after "--" are names, or belong to the command that `backup run` starts.
+        int endIndex = ordered.contains("--") ? ordered.indexOf("--") : ordered.size();
+        Collections.rotate(ordered.subList(0, endIndex), commandIndex < endIndex ? -commandIndex : 0);
         return ordered;
     }
 

@@ -3,6 +3,8 @@ package dev.custody.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -16,6 +18,7 @@ public final class Output {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
+    private final Set<String> printedWarnings = ConcurrentHashMap.newKeySet();
     private boolean hasPrintedResult;
 
     public boolean isJson() {
@@ -50,7 +53,14 @@ public final class Output {
     }
 
     public void printWarning(String message) {
+        printedWarnings.add(message);
         printProgress("warning: " + message);
+    }
+
+    public void printWarningOnce(String message) {
+        if (!printedWarnings.contains(message)) {
+            printWarning(message);
+        }
     }
 
     private static void printLine(PrintWriter writer, String line) {

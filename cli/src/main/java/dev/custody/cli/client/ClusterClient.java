@@ -58,7 +58,15 @@ public final class ClusterClient {
     /** The queries of {@link #checkPairing}, by region name. */
     private final Map<String, CompletableFuture<RegionView>> pairingQueries = new ConcurrentHashMap<>();
 
+    /** Why each region has not answered its latest query. The restricted copies of a client share it. */
+    private final Map<String, String> silenceByRegion;
+
     public ClusterClient(List<ApiClient> regionClients) {
+        this(regionClients, new ConcurrentHashMap<>());
+    }
+
+    private ClusterClient(List<ApiClient> regionClients, Map<String, String> silenceByRegion) {
+        this.silenceByRegion = silenceByRegion;
         regionClients.forEach(client -> regions.put(client.getRegionName(), client));
     }
 
@@ -110,13 +118,13 @@ public final class ClusterClient {
 
     /** Returns a client that asks only {@code regionName}, or this one if that is null. */
     public ClusterClient restrictToRegion(@Nullable String regionName) {
-        return regionName == null ? this : new ClusterClient(List.of(getRegion(regionName)));
+        return regionName == null ? this : new ClusterClient(List.of(getRegion(regionName)), silenceByRegion);
     }
 
     /** Returns a client for a follow-up that should not wait again for a region that did not answer. */
     public ClusterClient restrictToAnsweredRegions(RegionResponses<?> responses) {
         return new ClusterClient(
-                responses.responses().keySet().stream().map(this::getRegion).toList());
+                responses.responses().keySet().stream().map(this::getRegion).toList(), silenceByRegion);
     }
 
     /**
@@ -168,7 +176,14 @@ public final class ClusterClient {
         if (responses.isEmpty()) {
             throw new ApiException(ApiError.Code.UNAVAILABLE, String.join("; ", failures.values()));
         }
+        silenceByRegion.keySet().removeAll(responses.keySet());
+        failures.forEach(silenceByRegion::putIfAbsent);
         return new RegionResponses<>(listRegionNames(), responses, failures);
+    }
+
+    /** Returns a message for each region that the latest {@link #queryRegions} has left out. */
+    public List<String> listSilences() {
+        return List.copyOf(silenceByRegion.values());
     }
 
     /** Returns the responses of the regions that hold {@code subject}, and throws if none does. */

@@ -6,9 +6,11 @@ import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
 import dev.custody.model.CustodyState;
 import dev.custody.model.JobAction;
+import dev.custody.model.Names;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +40,9 @@ public final class SelectionCheck {
     private final List<String> jobRegionNames;
     private final Map<String, CompletableFuture<@Nullable GroupList>> listings = new HashMap<>();
 
+    /** The running drills whose own labels do not match, if the job stops drills. */
+    private final Set<String> drillNames = new HashSet<>();
+
     private SelectionCheck(JobRunner.Order order, List<String> jobRegionNames) {
         this.order = order;
         this.jobRegionNames = jobRegionNames;
@@ -50,6 +55,13 @@ public final class SelectionCheck {
         GroupSelection groups = order.groups();
         if (order.backups() == null && (!groups.selector().isEmpty() || (groups.all() && check.takesStandbys()))) {
             check.startListings(cluster);
+            if (order.action() == JobAction.STOP_DRILL) {
+                jobRegions.stream()
+                        .flatMap(region -> region.listDrills().groups().stream())
+                        .filter(drill -> drill.status() != null
+                                && !groups.matchesGroup(true, drill.status().labels()))
+                        .forEach(drill -> check.drillNames.add(drill.name()));
+            }
         }
         return check;
     }
@@ -83,10 +95,18 @@ public final class SelectionCheck {
             }
             if (statuses.containsValue(null)) {
                 isComplete = false;
-            } else if (matchesInOneRegion(statuses.values())) {
+            } else if (countMatches(statuses.values()) == 1) {
                 omittedNames.add(group.getKey());
             }
         }
+        // A drill keeps the labels that its group had at its start.
+        drillNames.stream()
+                .filter(name -> !rowCounts.containsKey(name)
+                        && countMatches(statusesByGroup
+                                        .getOrDefault(Names.removeDrillSuffix(name), Map.of())
+                                        .values())
+                                > 0)
+                .forEach(omittedNames::add);
         return new Result(List.copyOf(omittedNames), isComplete);
     }
 
@@ -114,13 +134,12 @@ public final class SelectionCheck {
         }
     }
 
-    private boolean matchesInOneRegion(Collection<GroupView.@Nullable Status> statuses) {
+    private long countMatches(Collection<GroupView.@Nullable Status> statuses) {
         GroupSelection groups = order.groups();
         boolean isFlagged = statuses.stream().anyMatch(status -> status != null && status.splitBrainRisk());
         return statuses.stream()
-                        .filter(status -> status != null && groups.matchesGroup(isFlagged, status.labels()))
-                        .count()
-                == 1;
+                .filter(status -> status != null && groups.matchesGroup(isFlagged, status.labels()))
+                .count();
     }
 
     /** Returns whether the region's job would take the group if its selection matched there. */

@@ -37,6 +37,12 @@ final class BackupDeleteCommand extends BulkBackupCommand {
     @Mixin
     private RegionFilter regionFilter;
 
+    /** With {@code --region}, the prompt says that no other copy is known. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     @Override
     int runCommand(ClusterClient cluster) {
         ClusterClient regions = regionFilter.restrictClient(cluster);

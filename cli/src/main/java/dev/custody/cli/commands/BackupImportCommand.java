@@ -49,6 +49,12 @@ final class BackupImportCommand extends ClusterCommand {
     @Mixin
     private ChangeOptions changeOptions;
 
+    /** An import is a remedy for a lost region. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     @Override
     int runCommand(ClusterClient cluster) throws IOException {
         if (changeOptions.noWait) {

@@ -39,6 +39,11 @@ final class BackupListCommand extends ClusterCommand {
     private BackupFilterOptions filterOptions;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         ClusterClient regions = regionFilter.restrictClient(cluster);
         BackupSelection selection = filterOptions.createSelection(extractBackupIds(), Map.of());

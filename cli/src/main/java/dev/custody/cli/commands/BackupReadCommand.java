@@ -52,6 +52,12 @@ abstract class BackupReadCommand extends ClusterCommand {
     @Mixin
     RegionFilter regionFilter;
 
+    /** A backup that is selected by its ID needs only one copy. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     final BackupListing listSelectedBackups(ClusterClient cluster) {
         BackupSelection selection = selectionOptions.requireSelection();
         BackupListing listing = BackupListing.queryBackups(

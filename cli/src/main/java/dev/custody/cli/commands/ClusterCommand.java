@@ -70,6 +70,7 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
                 cluster.checkPairing();
             }
             recordExitCode(runCommand(cluster));
+            reportRemainingSilences(cluster);
         } catch (IOException | RuntimeException failure) {
             recordExitCode(new ErrorReporter(command.commandLine().getErr()).reportFailure(failure));
             if (recordedExitCode.get() == ExitCode.REFUSED || recordedExitCode.get() == ExitCode.INCOMPLETE) {
@@ -92,6 +93,21 @@ abstract class ClusterCommand implements Callable<Integer>, Interruptible {
     /** Returns whether the command can succeed with the answer of one region. Its output must then show the gap. */
     boolean acceptsPartialAnswers() {
         return false;
+    }
+
+    /** Returns whether the command itself calls {@link #reportSilence}, or fails, wherever a silent region could affect it. */
+    boolean checksSilentRegions() {
+        return false;
+    }
+
+    /** A silent region is unknown, not empty: no command hides one, and by default none succeeds without it. */
+    private void reportRemainingSilences(ClusterClient cluster) {
+        for (String message : cluster.listSilences()) {
+            output.printWarningOnce(message);
+            if (!acceptsPartialAnswers() && !checksSilentRegions()) {
+                recordExitCode(ExitCode.INCOMPLETE);
+            }
+        }
     }
 
     /** Makes the command end with {@code exitCode}, or with one that takes precedence. */

@@ -62,6 +62,12 @@ final class GroupApplyCommand extends ClusterCommand {
     @Mixin
     private ChangeOptions changeOptions;
 
+    /** The file fails unless the region that answers takes every group. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     @Override
     int runCommand(ClusterClient cluster) {
         String requestId = changeOptions.getRequestId();

@@ -36,6 +36,12 @@ final class GroupWaitCommand extends ClusterCommand {
         return timeout;
     }
 
+    /** A named group's sending side knows its state. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     @Override
     int runCommand(ClusterClient cluster) {
         ProgressPrinter progress = new ProgressPrinter(output);

@@ -18,6 +18,12 @@ final class JobCancelCommand extends ClusterCommand {
     @Mixin
     private ChangeOptions changeOptions;
 
+    /** The request may have no part in the other region. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     @Override
     int runCommand(ClusterClient cluster) {
         RequestJobs jobs = jobReference.findJobs(

@@ -45,6 +45,12 @@ final class JobPriorityCommand extends ClusterCommand {
     @Mixin
     private ChangeOptions changeOptions;
 
+    /** The request may have no part in the other region. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     @Override
     int runCommand(ClusterClient cluster) {
         if (reset == (priority != null)) {

@@ -11,6 +11,11 @@ final class JobProgressCommand extends ClusterCommand {
     private JobReference jobReference;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         TransferReport.queryJobs(
                         jobReference.findJobs(cluster, output).parts(),

@@ -11,6 +11,11 @@ final class JobShowCommand extends ClusterCommand {
     private JobReference jobReference;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         new JobReport(jobReference.findJobs(cluster, output).mergeParts()).printStatus(output);
         return ExitCode.DONE;

@@ -10,6 +10,12 @@ abstract class JobSubmitCommand extends JobCommand {
     @Mixin
     SelectionOptions selectionOptions;
 
+    /** The job runs in one region, and its results say what the other has prevented. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     final JobRunner.Order createOrder(JobAction action, boolean force) {
         return createOrder(action, selectionOptions.requireSelection(), force, JobTarget.NONE);
     }

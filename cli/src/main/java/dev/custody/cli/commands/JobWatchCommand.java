@@ -31,6 +31,12 @@ final class JobWatchCommand extends ClusterCommand {
         return timeout;
     }
 
+    /** The request may have no part in the other region. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     @Override
     int runCommand(ClusterClient cluster) {
         Deadline deadline = getDeadline();

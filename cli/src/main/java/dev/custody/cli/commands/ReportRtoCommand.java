@@ -63,6 +63,12 @@ final class ReportRtoCommand extends ClusterCommand {
     @Mixin
     private ReportOptions reportOptions;
 
+    /** The request may have no part in the other region. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     @Override
     int runCommand(ClusterClient cluster) {
         String jobId = Names.checkId("request", Names.parseJobRequestId(requestId));

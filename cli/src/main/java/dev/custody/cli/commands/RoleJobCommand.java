@@ -24,6 +24,12 @@ abstract class RoleJobCommand extends JobCommand {
     @Mixin
     SelectionOptions selectionOptions;
 
+    /** The named groups may all belong to the region that answers. */
+    @Override
+    boolean checksSilentRegions() {
+        return true;
+    }
+
     /**
      * Previews the job first, so that a name that neither region takes changes nothing.
      *

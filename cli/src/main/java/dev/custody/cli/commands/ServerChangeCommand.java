@@ -16,8 +16,14 @@ abstract class ServerChangeCommand extends MaintenanceCommand {
     @Mixin
     ServerReference server;
 
+    /** A server runs in one region, and its migration must not depend on the standby. */
     @Override
-    final ApiClient selectRegion(ClusterClient cluster) {
+    boolean checksSilentRegions() {
+        return true;
+    }
+
+    @Override
+    ApiClient selectRegion(ClusterClient cluster) {
         return server.locateRegion(cluster);
     }
 

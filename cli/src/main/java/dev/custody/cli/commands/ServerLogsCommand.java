@@ -20,6 +20,11 @@ final class ServerLogsCommand extends ClusterCommand {
     private boolean printsSerialConsole;
 
     @Override
+    boolean acceptsPartialAnswers() {
+        return true;
+    }
+
+    @Override
     int runCommand(ClusterClient cluster) {
         ServerLogs logs = server.locateRegion(cluster).readServerLogs(server.getGroupName(), server.getServerName());
         String text = printsSerialConsole ? logs.serialConsole() : logs.output();

@@ -1,6 +1,7 @@
 package dev.custody.cli.commands;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.GroupView;
 import dev.custody.api.model.ServerList;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
@@ -56,6 +57,22 @@ final class ServerReference {
                 .map(cluster::getRegion)
                 .orElseThrow(() -> lists.createNotFoundError(
                         ApiError.Code.NOT_FOUND, "server %s of an active group".formatted(path)));
+    }
+
+    /** Throws if the server that {@link #locateRegion} has found may be the superseded one of two. */
+    void checkOnlySide(ClusterClient cluster, ApiClient region) {
+        if (regionName != null || cluster.listSilences().isEmpty()) {
+            return;
+        }
+        String locatedName = region.getRegionName();
+        GroupView.Status status = RestoreSide.readStatuses(cluster.restrictToRegion(locatedName), getGroupName())
+                .get(locatedName);
+        if (status != null && RestoreSide.mayBeSuperseded(status)) {
+            throw new CommandException(
+                    ExitCode.INCOMPLETE,
+                    "nothing was changed: region %s did not answer, and may have taken %s over. Next: repeat this command once it answers, or with --region %s"
+                            .formatted(cluster.getPeerOf(locatedName).getRegionName(), getGroupName(), locatedName));
+        }
     }
 
     private String[] splitPath() {

@@ -1,5 +1,7 @@
 package dev.custody.cli.commands;
 
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.MaintenanceClient;
 import dev.custody.model.ServerAction;
 import dev.custody.model.ServerStatus;
@@ -11,6 +13,16 @@ import picocli.CommandLine.Option;
 final class ServerRestartCommand extends ServerChangeCommand {
     @Option(names = "--to-host", paramLabel = "NODE", description = "Start it on this node. Default: its host.")
     private @Nullable String hostName;
+
+    /** The name of a host identifies its region. */
+    @Override
+    ApiClient selectRegion(ClusterClient cluster) {
+        ApiClient region = super.selectRegion(cluster);
+        if (hostName == null) {
+            server.checkOnlySide(cluster, region);
+        }
+        return region;
+    }
 
     @Override
     int runMaintenance(MaintenanceClient client) {

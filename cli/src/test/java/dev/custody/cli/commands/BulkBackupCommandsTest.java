@@ -71,6 +71,18 @@ class BulkBackupCommandsTest {
     }
 
     @Test
+    void resolvesSelectionOfLockBeforeItsPrompt() {
+        new FakeRegion(cluster.north, "north", false).installHandlers();
+
+        FakeCluster.Result result = cluster.runCommand("backup hold --created-by incident --until 1d --region north");
+
+        assertThat(result.stderr()).contains("needs confirmation");
+        assertThat(cluster.north.listRequests("/v1/jobs"))
+                .singleElement()
+                .matches(request -> request.body().required("dry_run").asBoolean());
+    }
+
+    @Test
     void verifiesForkWithItsBackup() throws IOException {
         Backup label = ApiSamples.createLabel(GOOD_ID);
         label = label.withFork(new Backup.Fork(label.spec(), List.of("data"), null));

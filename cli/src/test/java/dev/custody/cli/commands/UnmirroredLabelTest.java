@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both regions know the label of "orders", and only south, which is active, knows that of "billing". */
 @Timeout(120)
@@ -49,6 +51,44 @@ class UnmirroredLabelTest {
     @Test
     void drillDoesNotOmitGroup() {
         assertNoSilentOmission(JobAction.START_DRILL, "drill start");
+    }
+
+    @Test
+    void drillStopNamesDrillWithOlderLabels() {
+        GroupView billing = createView("billing", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0);
+        setGroups(cluster.north, "north", List.of(addLabel(billing)));
+        setGroups(cluster.south, "south", List.of());
+        GroupView drill = createView("billing.drill", CustodyState.ACTIVE, 1, Protection.UNKNOWN, null);
+        cluster.north.setHandler("/v1/drills", _ -> new GroupList("north", List.of(), 1024L));
+        cluster.south.setHandler("/v1/drills", _ -> new GroupList("south", List.of(drill), 1024L));
+        cluster.north.setHandler("/v1/jobs", _ -> createJob("north", JobAction.STOP_DRILL, null, Map.of()));
+        cluster.south.setHandler(
+                "/v1/jobs",
+                _ -> createJob(
+                        "south", JobAction.STOP_DRILL, null, Map.of(), createResult("orders.drill", Outcome.DONE)));
+
+        FakeCluster.Result result = cluster.runCommand("drill stop --selector tier=gold --yes");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(result.stderr()).contains("billing.drill");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"takeover --region north --force", "drill start"})
+    void namesGroupThatStandbyHasNotHeardOf(String commandLine) {
+        GroupView orders = createView("orders", CustodyState.ACTIVE, 2, Protection.PROTECTED, 0.0);
+        cluster.setGroups(
+                List.of(createView("orders", CustodyState.STANDBY, 2, Protection.UNKNOWN, null)),
+                List.of(createView("billing", CustodyState.ACTIVE, 2, Protection.PEER_UNREACHABLE, 1.0), orders));
+        cluster.north.setHandler(
+                "/v1/jobs",
+                _ -> createJob("north", JobAction.TAKEOVER, null, Map.of(), createResult("orders", Outcome.DONE)));
+        cluster.south.setHandler("/v1/jobs", _ -> createJob("south", JobAction.TAKEOVER, null, Map.of()));
+
+        FakeCluster.Result result = cluster.runCommand(commandLine + " --all");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
+        assertThat(result.stderr()).contains("billing");
     }
 
     private void assertNoSilentOmission(JobAction action, String commandLine) {
