@@ -74,10 +74,11 @@ abstract class RoleJobCommand extends JobCommand {
         checkPreviews(jobs);
         JobRunner.Order confirmedOrder = order;
         if (confirmationVerb != null) {
-            confirmedOrder = confirmPreviews(
-                    restrictOrder(order, jobs),
-                    jobs,
-                    "%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames)));
+            // The second dry run must not carry the messages, so that a region refuses only the groups that differ.
+            confirmedOrder = restrictOrder(
+                    confirmPreviews(
+                            order, jobs, "%s %s?".formatted(confirmationVerb, NameLists.abbreviateNames(groupNames))),
+                    jobs);
             if (!changeOptions.confirmed && !changeOptions.dryRun) {
                 checkPreviews(jobs);
             }
