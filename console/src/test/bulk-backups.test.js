@@ -95,16 +95,32 @@ testPage('deletes nothing after a copy is held under the dialog during a cut', '
   assert.deepEqual(await listBackups(), ['billing north', 'billing south held', 'idle north held', 'idle south']);
 });
 
-testPage('refuses bulk actions while a region is silent', 'backups', async (page) => {
+testPage('refuses to delete or release backups while a region is silent', 'backups', async (page) => {
   await cluster.killNodes('south-1', 'south-2', 'south-3');
   await page.reload();
   await page.getByLabel('Select all 2 matching').check();
-  for (const label of ['Delete', 'Hold', 'Remove hold']) {
+  for (const label of ['Delete', 'Remove hold']) {
     await findButton(page, `${label}…`).click();
     await waitForText(page.getByRole('dialog'), 'The check failed.');
+    assert.match(await page.getByRole('dialog').innerText(), /use a backup’s own page/);
     assert.ok(await page.getByRole('dialog').getByRole('button', { name: label, exact: true }).isDisabled());
     await findButton(page, 'Cancel').click();
   }
+});
+
+testPage('holds the copies of the answering region while the other is silent', 'backups', async (page) => {
+  await findRow(page, 'billing').getByRole('checkbox').check();
+  await findButton(page, 'Hold…').click();
+  await waitForText(page.getByRole('dialog'), /The check failed|would accept this/);
+  assert.match(await page.getByRole('dialog').innerText(), /north would accept this for 1 backup copy/);
+
+  await submitAction(page, 'Hold');
+
+  const outcome = page.getByLabel('Outcome', { exact: true });
+  await waitForText(outcome, 'Done for only 1 of 2 backup copies');
+  await waitForText(outcome, 'south did not answer');
+  const { backups } = await cluster.callApi('north', '/backups');
+  assert.ok(backups.every((/** @type {Schema<'BackupView'>} */ backup) => backup.held));
 });
 
 /** Returns the ID of north's new backup, once south stores it too. @param {string} group */

@@ -45,6 +45,9 @@ function testStep(name, runStep) {
 }
 
 testStep('refuses a wrong token, and shows the fleet after signing in', async () => {
+  await signIn(page, 'tökén€');
+  await waitForText(page.locator('.notice'), 'Not signed in.');
+  assert.match(await page.locator('.notice').innerText(), /The token is wrong or has expired/);
   await signIn(page, 'wrong');
   await waitForText(page, 'The token is wrong or has expired.');
   await saveScreenshots(page, 'sign-in');

@@ -34,6 +34,28 @@ testPage('shows the bandwidth of each group', 'groups', async (page) => {
   await saveScreenshots(page, 'groups-rates');
 });
 
+testPage('tells a refused maintenance from an unconfirmed one', 'nodes', async (page) => {
+  const notice = page.getByRole('dialog').locator('.notice');
+  let unansweredCount = 0;
+  await page.route('**/maintenance?*', (route) =>
+    unansweredCount-- > 0
+      ? route.abort()
+      : route.fulfill({
+          status: 403,
+          headers: { 'Access-Control-Allow-Origin': '*' },
+          json: { error: 'forbidden', message: `refusal ${unansweredCount}` },
+        }),
+  );
+  await findRow(page, 'south-2').getByRole('button').click();
+
+  await findButton(page, 'Start maintenance').click();
+  assert.match(await notice.innerText(), /^Refused/);
+
+  unansweredCount = 2;
+  await findButton(page, 'Start maintenance').click();
+  await waitForText(notice, 'The region did not confirm the change.');
+});
+
 testPage('shows the space of a node, and starts and ends its maintenance', 'nodes', async (page) => {
   const readEndTimes = async () => (await cluster.runCommand('status')).regions.south.maintenance_end_millis_by_node;
   const row = findRow(page, 'south-2');

@@ -1,6 +1,6 @@
 // What the console states while more and more nodes fail. Each test continues from the previous one's failures.
 import assert from 'node:assert/strict';
-import { findRow, listSuccessTexts, openSection, saveScreenshots, waitForText } from './browser.js';
+import { findButton, findRow, listSuccessTexts, openSection, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
 const { cluster, testPage } = await startSuite([
@@ -77,11 +77,37 @@ testPage('does not deny the backups of a dead region', 'groups?id=orders', async
   await waitForText(page, 'No backup is known, but there is no complete answer from south.');
 });
 
+testPage('states no rate and no lag of a group that is active in a dead region', 'groups', async (page) => {
+  const row = findRow(page, 'billing');
+  await waitForText(page, 'south is unreachable.');
+
+  assert.doesNotMatch(await row.innerText(), /B\/s/);
+
+  await row.getByRole('link', { name: 'billing' }).click();
+  const card = page.getByRole('region', { name: 'Lag', exact: true });
+  await waitForText(card, 'The record of south is missing or outdated');
+  assert.doesNotMatch(await card.innerText(), /write: 0 s/);
+});
+
+testPage('skips a group that is already active in a takeover', 'groups', async (page) => {
+  const readEpoch = async () => (await cluster.callApi('north', '/groups/orders')).group.status.epoch;
+  const epoch = await readEpoch();
+  await page.getByLabel('Select all 2 matching').check();
+  await findButton(page, 'Take over in north…').click();
+  await page.getByLabel('Type north to confirm').fill('north');
+
+  await findButton(page, 'Take over in north').click();
+
+  const outcome = page.getByLabel('Outcome', { exact: true });
+  await waitForText(outcome, /^Done/);
+  assert.equal(await readEpoch(), epoch);
+  await waitForText(outcome, 'skipped, because orders is already active in north');
+});
+
 testPage(
   'states neither the custody of a dead region nor a lag after a takeover',
   'groups?id=billing',
   async (page) => {
-    await cluster.runJob('north', 'takeover', ['billing'], { force: true });
     await waitForText(page.getByRole('region', { name: 'north', exact: true }), 'Active, epoch 3');
     assert.equal(await page.getByText('Both regions hold custody').count(), 0);
     await waitForText(page, 'Possibly split');

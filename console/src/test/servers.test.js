@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { saveScreenshots, waitForText } from './browser.js';
+import { findRow, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
 const server = {
@@ -22,6 +22,7 @@ testPage('names a managed server whose host does not answer', 'groups?id=orders'
 testPage('refuses to migrate a process, and restarts it on another node', 'groups?id=orders', async (page) => {
   await submitChange(page, 'Migrate', 'north-2');
   await waitForText(page, 'only a virtual machine can be migrated');
+  assert.match(await page.getByRole('dialog').locator('.notice').innerText(), /^Refused/);
   await page.getByRole('button', { name: 'Close' }).click();
 
   await submitChange(page, 'Restart', 'north-2');
@@ -30,6 +31,12 @@ testPage('refuses to migrate a process, and restarts it on another node', 'group
   await saveScreenshots(page, 'servers');
   await page.getByRole('button', { name: 'Logs' }).click();
   await page.getByRole('dialog').locator('pre').waitFor();
+});
+
+testPage('lists a server’s restart in its group’s audit trail', 'audit?group=orders', async (page) => {
+  await findRow(page, 'create').first().waitFor();
+
+  assert.match(await page.locator('tbody').innerText(), /groups\/orders\/servers\/db · action: restart/);
 });
 
 testPage('declares and cancels a handover', 'groups?id=billing', async (page) => {
@@ -54,6 +61,16 @@ testPage('draws the lag, and keeps a breach after it has ended', 'groups?id=ledg
   await page.getByRole('list', { name: 'Breaches' }).getByText(': paused').scrollIntoViewIfNeeded();
   assert.notEqual(await page.locator('.lag-chart .breach').count(), 0);
   await saveScreenshots(page, 'lag');
+});
+
+testPage('gives a group’s first point no fork time', 'groups?id=archive', async (page) => {
+  await cluster.createGroups([{ name: 'archive', recovery_points: [{ every: '5s', keep: '1h' }] }]);
+  const timeline = page.getByRole('region', { name: 'Recovery points in north' });
+  await timeline.getByLabel('Recovery point', { exact: true }).selectOption({ index: 1 });
+
+  await timeline.getByRole('link').click();
+
+  assert.match(await page.getByRole('region', { name: 'Label' }).innerText(), /Fork \(UTC\)\s*–.*Diverged\s*0 B/s);
 });
 
 testPage('names a failed dependency, and overrides it', 'groups?id=web', async (page) => {

@@ -15,7 +15,21 @@ export class ApiError extends Error {
     super(body.message);
     this.status = status;
     this.code = body.error;
+    /** Whether an earlier copy of the request got no definite answer, and so may have acted. */
+    this.followsUnknownOutcome = false;
   }
+}
+
+/** Returns whether the API has answered that it does not accept the request. @param {unknown} error @returns {error is ApiError} */
+export function isRejection(error) {
+  return error instanceof ApiError && error.status < 500;
+}
+
+/** Returns the title of a failed change's notice. @param {Error | null} error */
+export function describeChangeFailure(error) {
+  return isRejection(error) && !error.followsUnknownOutcome
+    ? 'Refused:'
+    : 'The region did not confirm the change. Submitting again is safe.';
 }
 
 /** The answering node reaches no ZooKeeper quorum, so its answer comes from a cache. */
@@ -34,9 +48,13 @@ export class NoQuorumError extends Error {
  * @returns {Promise<any>}
  */
 export async function sendRequest(url, token, body, { requiresQuorum = false, headers = {} } = {}) {
+  const tokenText = typeof token === 'string' ? token : await token(url);
+  if (/[^\x20-\xff]/.test(tokenText)) {
+    throw new ApiError(401, { error: 'unauthorized', message: 'the token has a character that no header can carry' });
+  }
   const response = await fetch(url, {
     method: body ? 'POST' : 'GET',
-    headers: { ...headers, Authorization: `Bearer ${typeof token === 'string' ? token : await token(url)}` },
+    headers: { ...headers, Authorization: `Bearer ${tokenText}` },
     body: JSON.stringify(body),
     cache: 'no-store',
     redirect: 'error',
@@ -240,12 +258,16 @@ export class RegionClient {
    * @param {string} path @param {object} body
    */
   async #sendChange(path, body) {
+    let mayHaveActed = false;
     for (let conflictCount = 0; ; conflictCount++) {
       /** @type {Schema<'ChangeCount'>} */
       const { change_count: changeCount } = await this.#callApi('/change-count');
       try {
         return await this.#callApi(path, body, { 'X-Change-Count': String(changeCount) });
       } catch (error) {
+        if (isRejection(error)) {
+          mayHaveActed = error.followsUnknownOutcome ||= mayHaveActed;
+        }
         if (!(error instanceof ApiError && error.code === 'superseded') || conflictCount === MAX_CONFLICT_COUNT) {
           throw error;
         }
@@ -262,7 +284,8 @@ export class RegionClient {
       try {
         return await sendRequest(`${origin}/v1${path}`, this.#token, body, { requiresQuorum: !body, headers });
       } catch (error) {
-        if (error instanceof ApiError && error.status < 500) {
+        if (isRejection(error)) {
+          error.followsUnknownOutcome = attempt > 1;
           throw error;
         }
         this.#currentOrigin = null;

@@ -51,28 +51,33 @@ export const GROUP_COLUMNS = {
     renderCell: (group) =>
       sumRate(group, 'requests_per_second') ? `${(findMaxLatencySeconds(group) * 1000).toFixed(1)} ms` : NO_VALUE,
   },
-  iops: {
-    title: 'IOPS',
-    layout: 'numeric',
-    getValue: (group) => sumRate(group, 'requests_per_second'),
-    renderCell: (group) => formatNumber(Math.ceil(sumRate(group, 'requests_per_second'))),
-  },
-  bandwidth: {
-    title: 'Bandwidth',
-    layout: 'numeric',
-    getValue: (group) => sumRate(group, 'bytes_per_second'),
-    renderCell: (group) => `${formatBytes(sumRate(group, 'bytes_per_second'))}/s`,
-  },
+  iops: createRateColumn('IOPS', 'requests_per_second', (rate) => formatNumber(Math.ceil(rate))),
+  bandwidth: createRateColumn('Bandwidth', 'bytes_per_second', (rate) => `${formatBytes(rate)}/s`),
 };
 
-/** @param {import('../model/fleet.js').Group} group @param {keyof Schema<'RequestRates'>} rateName */
+/** @param {string} title @param {keyof Schema<'RequestRates'>} rateName @param {(rate: number) => string} formatRate @returns {GroupColumn} */
+function createRateColumn(title, rateName, formatRate) {
+  return {
+    title,
+    layout: 'numeric',
+    getValue: (group) => sumRate(group, rateName),
+    renderCell(group) {
+      const rate = sumRate(group, rateName);
+      return rate === null ? 'Unknown' : formatRate(rate);
+    },
+  };
+}
+
+/** Returns null unless the active region, or both regions, have a current answer. @param {import('../model/fleet.js').Group} group @param {keyof Schema<'RequestRates'>} rateName */
 function sumRate(group, rateName) {
-  return sumBy([...group.sides.values()], (side) => side.rates?.[rateName] ?? 0);
+  const sides = [...group.sides.values()];
+  const isKnown = sides.length > 1 || sides[0]?.state === 'active';
+  return isKnown && !group.isStale ? sumBy(sides, (side) => side.rates?.[rateName] ?? 0) : null;
 }
 
 /** @param {import('../model/fleet.js').Group} group */
 function findMaxStoredBytes(group) {
-  return Math.max(0, ...[...group.sides.values()].map((side) => side.stored_bytes));
+  return group.sides.size === 0 ? null : Math.max(...[...group.sides.values()].map((side) => side.stored_bytes));
 }
 
 /** @param {import('../model/fleet.js').Group} group */

@@ -1,6 +1,8 @@
 import { h } from 'preact';
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
 import { useOperation, useQuery } from '../api/hooks.js';
+import { checkAnsweringRegions, selectByCustody } from '../api/job-checks.js';
+import { describeChangeFailure, isRejection } from '../api/region-client.js';
 import { checkNameFreeInPeer, checkNotSuperseded } from '../api/restore-checks.js';
 import { getClient } from '../api/session.js';
 import { mayLeaveCopy } from '../model/backups.js';
@@ -58,7 +60,6 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const requestId = useMemo(() => crypto.randomUUID(), [newGroupName, dayText, quiesces, checkCount]);
   const noun = 'backups' in proposal ? 'backup copy' : 'group';
   const scopes = listScopes(proposal, session);
-  const regionText = scopes.map((scope) => scope.region).join(' and ');
   const needsName = proposal.action === 'restore_as_group';
   const needsDays = proposal.isLock === true;
   const isDayCountMissing = needsDays && !/^[1-9]\d{0,4}$/.test(dayText);
@@ -97,23 +98,33 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       dry_run: dryRun,
     });
   const isNameMissing = needsName && newGroupName === '';
-  /** @param {boolean} dryRun @param {Epochs | null} epochs */
-  const submitJobs = (dryRun, epochs) => Promise.all(scopes.map((scope) => submitJob(scope, dryRun, epochs)));
+  /** @param {JobScope[]} jobScopes @param {boolean} dryRun @param {Epochs | null} epochs */
+  const submitJobs = (jobScopes, dryRun, epochs) =>
+    Promise.all(jobScopes.map((scope) => submitJob(scope, dryRun, epochs)));
   const check = useQuery(requestId, async () => {
     if (isNameMissing || isDayCountMissing) {
       return null;
     }
-    const epochs = CUSTODY_ACTIONS.includes(proposal.action) ? await readEpochs(session, scopes[0]) : null;
-    const [jobs] = await Promise.all([submitJobs(true, epochs), checkRestore()]);
-    return { jobs, epochs };
+    if ('backups' in proposal && proposal.action === 'hold_backup') {
+      return checkAnsweringRegions(scopes, proposal.backups, (scope) => submitJob(scope, true, null));
+    }
+    const selection = CUSTODY_ACTIONS.includes(proposal.action)
+      ? await selectByCustody(session, scopes[0], proposal.action)
+      : { scopes, epochs: null, skippedRows: [] };
+    const [jobs] = await Promise.all([submitJobs(selection.scopes, true, selection.epochs), checkRestore()]);
+    return { ...selection, jobs };
   });
+  const checkedScopes = check.data?.scopes ?? scopes;
+  const skippedRows = check.data?.skippedRows ?? [];
+  const regionText = (checkedScopes.length > 0 ? checkedScopes : scopes).map((scope) => scope.region).join(' and ');
   const submittedRequestId = useRef('');
   const checkedJobs = check.data?.jobs ?? [];
   const acceptedResults = checkedJobs.flatMap((job) => job.results).filter(({ outcome }) => outcome === 'done');
   const acceptedCount = acceptedResults.length;
-  const refusals = [...checkedJobs.flatMap((job) => job.results), ...listOmittedRows(proposal, checkedJobs)].filter(
-    (result) => result.outcome !== 'done',
-  );
+  const refusals = [
+    ...checkedJobs.flatMap((job) => job.results),
+    ...listOmittedRows(proposal, checkedJobs, skippedRows),
+  ].filter((result) => result.outcome !== 'done');
   const { isRunning, error, runOperation } = useOperation();
   const blocker = findBlocker();
 
@@ -150,7 +161,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
 
   async function passesCheckAgain() {
     if (deletesAllCopies) {
-      return !mayLeaveCopy(await submitJobs(true, null));
+      return !mayLeaveCopy(await submitJobs(scopes, true, null));
     }
     return checkRestore().then(
       () => true,
@@ -165,12 +176,12 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       return;
     }
     submittedRequestId.current = requestId;
-    const jobs = await submitJobs(false, check.data?.epochs ?? null);
+    const jobs = await submitJobs(checkedScopes, false, check.data?.epochs ?? null);
     onSubmit({
       title: proposal.title,
       noun,
       jobs,
-      refusals: listOmittedRows(proposal, jobs),
+      refusals: listOmittedRows(proposal, jobs, skippedRows),
       newGroupName: needsName ? newGroupName : null,
     });
     dialog.current?.close();
@@ -215,6 +226,10 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         }),
     ),
     h(ErrorNotice, { title: 'The check failed.', error: check.error }),
+    check.error &&
+      scopes.length > 1 &&
+      !isRejection(check.error) &&
+      h('p', null, 'This needs both regions. To act on the copy in one of them, use a backup’s own page.'),
     acceptedCount > 0 &&
       h(Notice, {
         tone: 'neutral',
@@ -233,7 +248,12 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       }),
       h(ResultTable, { results: refusals, pageRowCount: REFUSAL_PAGE_ROW_COUNT }),
     ],
-    h(ErrorNotice, { title: 'The outcome is not known. Submitting again is safe.', error }),
+    h(ErrorNotice, {
+      // One region can refuse while the other accepts.
+      title:
+        checkedScopes.length > 1 ? 'The outcome is not known. Submitting again is safe.' : describeChangeFailure(error),
+      error,
+    }),
     h(
       'div',
       { class: 'toolbar end' },
@@ -259,13 +279,6 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   );
 }
 
-/** @param {import('../api/session.js').Session} session @param {JobScope} scope @returns {Promise<Epochs>} */
-async function readEpochs(session, { region, names }) {
-  const { groups } = await getClient(session, region).queryGroups(names);
-  const epochsByName = new Map(groups.map((group) => [group.name, group.status?.epoch]));
-  return Object.fromEntries(names.map((name) => [name, epochsByName.get(name) ?? null]));
-}
-
 /** @param {JobProposal} proposal @param {import('../api/session.js').Session} session @returns {JobScope[]} */
 function listScopes(proposal, session) {
   if (!('backups' in proposal)) {
@@ -283,14 +296,18 @@ function listScopes(proposal, session) {
 
 /**
  * Supplies a refusal for each selected group or backup for which `jobs` have no row.
- * @param {JobProposal} proposal @param {Schema<'JobView'>[]} jobs @returns {Schema<'JobView.Result'>[]}
+ * @param {JobProposal} proposal @param {Schema<'JobView'>[]} jobs @param {Schema<'JobView.Result'>[]} skippedRows those that the check left out
+ * @returns {Schema<'JobView.Result'>[]}
  */
-function listOmittedRows(proposal, jobs) {
+function listOmittedRows(proposal, jobs, skippedRows) {
   if (jobs.length === 0) {
-    return [];
+    return skippedRows;
   }
-  const results = jobs.flatMap((job) => job.results);
-  return 'backups' in proposal ? listMissingBackups(proposal.backups, results) : listSkippedGroups(proposal, results);
+  const results = [...jobs.flatMap((job) => job.results), ...skippedRows];
+  return [
+    ...skippedRows,
+    ...('backups' in proposal ? listMissingBackups(proposal.backups, results) : listSkippedGroups(proposal, results)),
+  ];
 }
 
 /**

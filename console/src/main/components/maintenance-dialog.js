@@ -1,6 +1,7 @@
 import { h } from 'preact';
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
 import { useOperation } from '../api/hooks.js';
+import { describeChangeFailure } from '../api/region-client.js';
 import { announceChange, getClient } from '../api/session.js';
 import { ErrorNotice } from './basics.js';
 import { readValue } from './filters.js';
@@ -60,7 +61,7 @@ export function MaintenanceDialog({ session, node, onClose }) {
         }),
       ),
     ),
-    h(ErrorNotice, { title: 'The region did not confirm the change. Submitting again is safe.', error }),
+    h(ErrorNotice, { title: describeChangeFailure(error), error }),
     h(
       'div',
       { class: 'toolbar end' },

@@ -1,6 +1,7 @@
 import { h } from 'preact';
 import { useLayoutEffect, useMemo, useRef, useState } from 'preact/hooks';
 import { useOperation, useQuery } from '../api/hooks.js';
+import { describeChangeFailure } from '../api/region-client.js';
 import { announceChange, getClient } from '../api/session.js';
 import { ErrorNotice } from './basics.js';
 import { readValue } from './filters.js';
@@ -60,7 +61,7 @@ export function ServerDialog({ session, server, action, label, onClose }) {
         ),
     ),
     h(ErrorNotice, { title: 'The region did not list its nodes.', error: nodes.error }),
-    h(ErrorNotice, { title: 'The region did not confirm the change. Submitting again is safe.', error }),
+    h(ErrorNotice, { title: describeChangeFailure(error), error }),
     h(
       'div',
       { class: 'toolbar end' },

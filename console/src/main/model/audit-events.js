@@ -30,7 +30,7 @@ export function findJobId({ group, action, outcome, request_id: requestId }) {
   return hasJob ? requestId.split('/')[0] : null;
 }
 
-/** Turns a request's JSON body into `key: values` pairs, without the unset fields. @param {Schema<'AuditEvent'>} event */
+/** Turns a request's JSON body into its target and `key: values` pairs, without the unset fields. @param {Schema<'AuditEvent'>} event */
 export function summarizeDetail({ group, detail }) {
   const bodyIndex = detail.indexOf(' {');
   if (group !== null || bodyIndex < 0) {
@@ -53,5 +53,8 @@ export function summarizeDetail({ group, detail }) {
   const pairs = fields
     .filter(({ isOmitted, values }) => values.length > 0 && !isOmitted)
     .map(({ key, values }) => `${key}: ${values.join(', ')}`);
-  return pairs.join(' · ') + (detail.endsWith('}') ? '' : ' …');
+  // A path with further segments names the group, server, node or job on which the request acts.
+  const path = detail.slice(0, bodyIndex).replace(/^\/v1\//, '');
+  const target = path.split('?')[0].split('/').length > 2 ? [path] : [];
+  return [...target, ...pairs].join(' · ') + (detail.endsWith('}') ? '' : ' …');
 }

@@ -109,7 +109,7 @@ function listForkTimes(histories) {
   const timesBySnapshot = new Map();
   for (const { status, backups } of histories) {
     backups
-      .filter((backup) => backup.cause === 'stand_down')
+      .filter((backup) => backup.cause === 'stand_down' && backup.fork_time_millis !== 0)
       .forEach((backup) => timesBySnapshot.set(backup.fork_snapshot, backup.fork_time_millis));
     if (status?.split_brain_risk && status.fork_time_millis !== null) {
       timesBySnapshot.set(status.fork_snapshot, status.fork_time_millis);

@@ -142,7 +142,12 @@ function isSideOfSplit({ cause }) {
 
 /** @param {{backup: Schema<'BackupView'>}} props */
 function LabelCard({ backup }) {
-  const defaultBase = isSideOfSplit(backup) || backup.cause === 'fork' ? 'The fork' : 'Empty disks';
+  const defaultBase =
+    isSideOfSplit(backup) || backup.cause === 'fork'
+      ? 'The fork'
+      : isRecoveryPoint(backup)
+        ? 'The previous point, or empty disks'
+        : 'Empty disks';
   const disks = backup.spec.servers.flatMap((server) => server.disks);
   return h(
     Card,
@@ -154,10 +159,11 @@ function LabelCard({ backup }) {
         Cause: `${formatEnum(backup.cause)}, by ${backup.operator}`,
         Quiesced: backup.quiesced === null ? '–' : backup.quiesced ? 'Yes' : 'No, the freeze failed',
         'Request ID': h(ItemLink, { section: 'jobs', id: backup.request_id }),
-        'Fork (UTC)': formatTime(backup.fork_time_millis),
+        'Fork (UTC)': formatTime(backup.fork_time_millis || null),
         'Sealed (UTC)': formatTime(backup.seal_time_millis),
         'Compared with': backup.replaced_by ? h(ItemLink, { section: 'backups', id: backup.replaced_by }) : defaultBase,
-        Diverged: formatBytes(backup.diverged_bytes),
+        Diverged:
+          (isRecoveryPoint(backup) && backup.diverged_bytes > 0 ? 'Up to ' : '') + formatBytes(backup.diverged_bytes),
         Differing:
           backup.differing_bytes === null && !isRecoveryPoint(backup)
             ? 'Not compared yet'

@@ -1,10 +1,11 @@
 import { h } from 'preact';
 import { useState } from 'preact/hooks';
 import { useRegionPolls } from '../api/hooks.js';
-import { Card } from '../components/basics.js';
+import { Card, Notice } from '../components/basics.js';
 import { readValue } from '../components/filters.js';
 import { formatDuration, formatEnum, formatTime } from '../model/format.js';
 import { listLagBuckets } from '../model/lag.js';
+import { isSettled, listIncompleteRegions } from '../model/polls.js';
 
 /** In the order of a history's series. */
 const RANGES = ['Last hour, by minute', 'Last 2 days, by hour', 'Last 40 days, by day'];
@@ -20,12 +21,25 @@ export function LagChart({ session, name }) {
   const [seriesIndex, setSeriesIndex] = useState(0);
   const entries = polls.flatMap((poll) => poll.data?.groups ?? []);
   const histories = entries.map((entry) => entry.history);
+  const incompleteRegions = listIncompleteRegions(
+    polls.filter(isSettled),
+    (list) => list.unavailable_groups.length === 0,
+  );
+  const incompleteNotice =
+    incompleteRegions.length > 0 &&
+    h(
+      Notice,
+      { tone: 'warning', title: `The record of ${incompleteRegions.join(' and ')} is missing or outdated.` },
+      'It may have higher ages and further breaches.',
+    );
   if (histories.every((history) => history.recorded.length === 0)) {
-    return null;
+    return incompleteNotice && h(Card, { title: 'Lag' }, incompleteNotice);
   }
   const buckets = listLagBuckets(histories, seriesIndex, Math.max(...polls.map((poll) => poll.data?.time_millis ?? 0)));
   const rpoMillis = Math.max(...entries.map((entry) => entry.rpo_millis ?? 0));
   const peakMillis = Math.max(...buckets.map((bucket) => bucket.maxAgeMillis));
+  const isComplete =
+    incompleteRegions.length === 0 && polls.every(isSettled) && buckets.some(({ status }) => status !== 'unknown');
   /** @param {number} millis */
   const formatHeight = (millis) => `${(100 * millis) / Math.max(peakMillis, rpoMillis * RPO_HEADROOM_RATIO)}%`;
   const breaches = polls
@@ -35,6 +49,7 @@ export function LagChart({ session, name }) {
   return h(
     Card,
     { title: 'Lag' },
+    incompleteNotice,
     h(
       'div',
       { class: 'toolbar' },
@@ -47,7 +62,7 @@ export function LagChart({ session, name }) {
         },
         RANGES.map((label, index) => h('option', { value: index }, label)),
       ),
-      h('span', { class: 'muted' }, `Highest age of an unmirrored write: ${formatDuration(peakMillis / 1000)}`),
+      h('span', { class: 'muted' }, `Highest age of an unmirrored write: ${formatPeak(peakMillis, isComplete)}`),
     ),
     h(
       'figure',
@@ -61,7 +76,7 @@ export function LagChart({ session, name }) {
             {
               key: startMillis,
               class: status,
-              title: `${formatTime(startMillis)}: ${formatDuration(maxAgeMillis / 1000)}, ${STATUS_TEXTS[status]}`,
+              title: `${formatTime(startMillis)}: ${formatPeak(maxAgeMillis, isComplete && status !== 'unknown')}, ${STATUS_TEXTS[status]}`,
             },
             h('span', { style: { height: formatHeight(maxAgeMillis) } }),
           ),
@@ -69,7 +84,7 @@ export function LagChart({ session, name }) {
         h(
           'p',
           { class: 'rpo-line', style: { bottom: formatHeight(rpoMillis) } },
-          `RPO ${formatDuration(rpoMillis / 1000)}`,
+          `Present RPO ${formatDuration(rpoMillis / 1000)}`,
         ),
       ),
       h(
@@ -89,6 +104,14 @@ export function LagChart({ session, name }) {
           h('li', null, `And ${breaches.length - MAX_LISTED_BREACH_COUNT} earlier; see custody report rpo.`),
       ),
   );
+}
+
+/** An incomplete record gives only a lower bound. @param {number} ageMillis @param {boolean} isComplete */
+function formatPeak(ageMillis, isComplete) {
+  if (isComplete) {
+    return formatDuration(ageMillis / 1000);
+  }
+  return ageMillis < 1000 ? 'unknown' : `at least ${formatDuration(ageMillis / 1000)}`;
 }
 
 /** @param {Schema<'RpoHistory.Breach'> & {region: string}} breach */

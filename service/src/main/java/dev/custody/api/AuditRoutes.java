@@ -5,13 +5,18 @@ import dev.custody.control.AuditTrail;
 import dev.custody.control.Region;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.SpecDifference;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reading the audit trail. */
 record AuditRoutes(Region region, AuditTrail trail) {
     private static final List<String> ASYNCHRONOUS_ACTIONS = List.of("submit_job", "cancel_job", "rebuild_replicas");
+    private static final Pattern GROUP_PATH = Pattern.compile("/v1/groups/((?:[\\w.-]|%\\p{XDigit}{2})++)/");
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 10_000;
 
@@ -61,12 +66,21 @@ record AuditRoutes(Region region, AuditTrail trail) {
         long untilMillis = call.getInteger("until_millis", UNBOUNDED, UNBOUNDED);
         String callerName = call.getCaller().name();
         return event -> isVisible(event, callerName)
-                && matchesValue(group, event.group())
+                && matchesValue(group, findGroupName(event))
                 && matchesValue(actor, event.actor())
                 && matchesValue(action, event.action())
                 && matchesValue(requestId, event.requestId())
                 && event.timeMillis() >= sinceMillis
                 && event.timeMillis() < untilMillis;
+    }
+
+    /** A request belongs to the group that its path names. */
+    private static @Nullable String findGroupName(AuditEvent event) {
+        if (event.group() != null) {
+            return event.group();
+        }
+        Matcher matcher = GROUP_PATH.matcher(event.detail());
+        return matcher.lookingAt() ? URLDecoder.decode(matcher.group(1), StandardCharsets.UTF_8) : null;
     }
 
     /** A request's event can name any group, so a limited token sees only its own. */

@@ -1044,7 +1044,7 @@ components:
         epoch: {type: integer, format: int64}
         spanned_epochs: {type: array, items: {type: integer, format: int64}}
         fork_snapshot: {type: string, format: uuid}
-        fork_time_millis: {type: integer, format: int64}
+        fork_time_millis: {description: 0 if the fork is the empty state before the first snapshot, type: integer, format: int64}
         seal_time_millis: {type: integer, format: int64}
         diverged_bytes:
           description: For a recovery point, an upper bound on the changes since the previous one that this region stores

@@ -113,6 +113,30 @@ class AuditRoutesTest {
     }
 
     @Test
+    void selectsTheRequestsWhosePathNamesTheGroup() {
+        api.auditTrail.events.addAll(List.of(
+                new AuditEvent(
+                        "a", 10, "alice", "change_server", "r1", null, "accepted", "/v1/groups/orders/servers/db {}"),
+                new AuditEvent(
+                        "b", 20, "alice", "change_server", "r2", null, "accepted", "/v1/groups/orders-2/servers/db {}"),
+                new AuditEvent(
+                        "c", 30, "alice", "change_server", "r3", null, "accepted", "/v1/groups/%6Frders/servers/db {}"),
+                new AuditEvent(
+                        "d",
+                        40,
+                        "alice",
+                        "change_server",
+                        "r4",
+                        null,
+                        "invalid_request",
+                        "/v1/groups/%/servers/db {}")));
+
+        assertThat(api.get("/v1/audit?group=orders", AuditPage.class).events())
+                .extracting(AuditEvent::id)
+                .containsExactly("c", "a");
+    }
+
+    @Test
     void hidesParameterValuesThatAnEarlierReleaseStored() {
         String detail =
                 "rpo: \"1m\" -> \"2m\"; servers[db].parameters.a: \"x\\\"; y\" -> \"z\"; servers[db].parameters.b: unset -> \"cut...";

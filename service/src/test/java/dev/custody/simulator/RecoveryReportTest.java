@@ -75,6 +75,17 @@ class RecoveryReportTest {
         assertThat(takeOverAndReadAgeSeconds()).isBetween(45.0, 48.0);
     }
 
+    @Test
+    void takeoverSaysThatTheGroupWasAlreadyActive() {
+        pair.cutLink();
+
+        assertThat(pair.north
+                        .runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)
+                        .message())
+                .isEqualTo(
+                        "active at epoch 3; it was already active at epoch 1, and counts as possibly split until south follows");
+    }
+
     private double takeOverAndReadAgeSeconds() {
         String message = pair.south
                 .runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE)

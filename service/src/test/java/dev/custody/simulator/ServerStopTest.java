@@ -2,8 +2,11 @@ package dev.custody.simulator;
 
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.custody.control.jobs.Job;
 import dev.custody.control.jobs.JobParameters;
+import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupMessage;
 import dev.custody.group.rpc.GroupRequest;
@@ -232,6 +235,27 @@ class ServerStopTest {
                 .contains("app");
         pair.scheduler.runFor(Duration.ofSeconds(20));
         assertThat(host.listAdoptedInstances()).hasSize(2).contains(database);
+    }
+
+    @Test
+    void cancelledFailoverIsAuditedAsItsOperators() {
+        startServer();
+        host.ignoresStop = true;
+        north.operator().submitJob(JobAction.FAILOVER, false, north.awaitStatus(GROUP_NAME));
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+        Job job = north.operator().listJobs().getLast();
+
+        new JobSubmitter(north.region().getJobStore()).cancelJob(job);
+        north.awaitJobs();
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+
+        CommandResult result = north.operator().getLatestResult();
+        assertThat(result.outcome()).isEqualTo(Outcome.CANCELLED);
+        assertThat(north.region().listAuditEvents(GROUP_NAME))
+                .filteredOn(event -> event.requestId().equals(job.getRequestId())
+                        && !event.action().equals("kill_server"))
+                .extracting(AuditEvent::actor, AuditEvent::action, AuditEvent::outcome, AuditEvent::detail)
+                .containsExactly(tuple(job.definition().operator(), "failover", "cancelled", result.message()));
     }
 
     @Test

@@ -54,7 +54,7 @@ final class BackupShowCommand extends ClusterCommand {
                 .addRow("Epoch", backup.epoch())
                 .addRow("Spanned epochs", Formats.formatList(backup.spannedEpochs()))
                 .addRow("Fork snapshot", backup.forkSnapshot())
-                .addRow("Writes from", formatTime(backup.forkTimeMillis()))
+                .addRow("Writes from", backup.forkTimeMillis() == 0 ? "-" : formatTime(backup.forkTimeMillis()))
                 .addRow("Writes until", formatTime(backup.sealTimeMillis()))
                 .addRow("Replaced by", Objects.requireNonNullElse(backup.replacedBy(), "-"))
                 .addRow("Diverged", formatBytes(backup.divergedBytes()))

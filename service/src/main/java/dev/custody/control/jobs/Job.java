@@ -213,7 +213,9 @@ public record Job(
                 definition.parameters().action(),
                 groups.get(groupIndex).attempt(),
                 definition.groups().get(groupIndex).requestRecordCount(),
-                definition.parameters().target());
+                definition.parameters().target(),
+                retryOperators.getOrDefault(groups.get(groupIndex).attempt(), definition.operator()),
+                groups.get(groupIndex).cancelRequested());
     }
 
     private static void applyProgress(

@@ -11,6 +11,7 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.model.Backup;
 import dev.custody.model.RecoveryPointStatus;
+import dev.custody.storage.Layers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,11 @@ public final class PointDescriber {
      */
     public Backup describePoint(StoredBackup point) {
         long previousLayerId = context.getCommitted().getPoints().findPreviousLayerId(point);
-        ChangeSize size = ChangeSize.estimateChanges(context.getLayers(), previousLayerId, point.layerId());
+        // The estimate of a whole layer includes later writes that share its files, and only the oldest point needs
+        // one.
+        ChangeSize size = previousLayerId == Layers.EMPTY
+                ? context.getChangeSizes().countChanges(previousLayerId, point.layerId(), point.layout())
+                : ChangeSize.estimateChanges(context.getLayers(), previousLayerId, point.layerId());
         Backup label = point.withSizes(size.limitToDisks(point.layout()).changedBytes(), null)
                 .label();
         return point.isScheduled()

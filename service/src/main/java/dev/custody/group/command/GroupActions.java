@@ -27,6 +27,7 @@ import dev.custody.group.rpc.GroupRequest.Attempt;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
+import dev.custody.group.state.ServerStops;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
@@ -36,6 +37,7 @@ import dev.custody.model.Outcome;
 import dev.custody.runtime.Failpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -117,10 +119,16 @@ public final class GroupActions {
         if (entry == null
                 ? !requests.hasExpired(request.requestId(), request.requestRecordCount())
                 : !entry.answersAttempt(request.attemptNumber())) {
-            var result = CommandResults.createInterrupted(
-                    request.requestId(), epoch, context.getProposed().getServerStops());
+            ServerStops stops = context.getProposed().getServerStops();
+            CommandResult result = request.isCancellation()
+                    ? CommandResults.createCancelled(request.requestId(), epoch, stops)
+                    : CommandResults.createInterrupted(request.requestId(), epoch, stops);
             context.propose(new GroupCommand.CloseAttempt(context.createEntry(
-                    request.requestId(), entry == null ? null : entry.action(), request.attemptNumber(), "", result)));
+                    request.requestId(),
+                    request.action() == JobAction.RESEED ? JobAction.RESYNC : request.action(),
+                    request.attemptNumber(),
+                    Objects.requireNonNullElse(request.operator(), ""),
+                    result)));
         }
         answerFromTable(request.requestId(), respond);
     }

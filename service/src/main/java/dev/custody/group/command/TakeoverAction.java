@@ -138,7 +138,7 @@ record TakeoverAction(
 
     /** The result's {@code backupId} is set only if that backup holds writes of this region which the disks lack. */
     private CommandResult describeResult(long epoch, boolean hasPeerAnswered) {
-        String template = "active at epoch " + epoch
+        String template = "active at epoch " + epoch + describeEarlierActivation()
                 + (getCustody().current().isStandby() ? describeSource(hasPeerAnswered) : "");
         if (getCustody().current().isStandby()) {
             template += UnmanagedClientCheck.describeStaleWriters(
@@ -155,6 +155,13 @@ record TakeoverAction(
                             .formatted(backupId, replacedContent);
         }
         return new CommandResult(Outcome.DONE, null, context.getRules().formatMessage(template), epoch, null, backupId);
+    }
+
+    private String describeEarlierActivation() {
+        return getCustody().current().isActive() && !getCustody().splitBrainRisk()
+                ? "; it was already active at epoch %d, and counts as possibly split until {peer} follows"
+                        .formatted(getCustody().current().epoch())
+                : "";
     }
 
     private String describeSource(boolean hasPeerAnswered) {

@@ -49,6 +49,12 @@ public final class CommandResults {
         return new CommandResult(Outcome.INTERRUPTED, null, message, epoch, null, null);
     }
 
+    public static CommandResult createCancelled(String requestId, long epoch, ServerStops stops) {
+        String message = "cancelled before its point of no return; " + ServerStopText.ABORTED_EFFECT
+                + describeAbandonedStop(requestId, stops);
+        return new CommandResult(Outcome.CANCELLED, null, message, epoch, null, null);
+    }
+
     /** Names the servers that a request which has not acted has killed, or may yet kill. */
     static String describeAbandonedStop(String requestId, ServerStops stops) {
         return describeServers(ServerStopText.STOPPING_PREFIX, stops.listStoppingServers(requestId))

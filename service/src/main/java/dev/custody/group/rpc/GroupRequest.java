@@ -274,6 +274,9 @@ public sealed interface GroupRequest<R extends GroupReply> {
     /**
      * Ends attempts up to {@code attemptNumber}. Answers {@code INTERRUPTED} once they can no longer act or, if one has
      * passed its point of no return, with its result.
+     *
+     * @param operator that of the attempt; null from a controller of 0.4.0
+     * @param isCancellation whether the job was cancelled, which replaces {@code INTERRUPTED} by {@code CANCELLED}
      */
     @Wire(14)
     record AbortAttempt(
@@ -281,8 +284,15 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(2) JobAction action,
             @Wire(3) int attemptNumber,
             @Wire(4) long requestRecordCount,
-            @Wire(5) JobTarget target)
-            implements GroupRequest<GroupReply.Command> {}
+            @Wire(5) JobTarget target,
+            @Wire(510) @Nullable String operator,
+            @Wire(511) boolean isCancellation)
+            implements GroupRequest<GroupReply.Command> {
+        public AbortAttempt(
+                String requestId, JobAction action, int attemptNumber, long requestRecordCount, JobTarget target) {
+            this(requestId, action, attemptNumber, requestRecordCount, target, null, false);
+        }
+    }
 
     /**
      * Gives a job's resync a link priority in place of the group's own, before or after its stand-down.

@@ -252,7 +252,7 @@ public record AuditedChange(
                 formatOutcome(request.result()));
     }
 
-    /** An abort, which the controller sends, has no operator and may have no action. */
+    /** An abort of 0.4.0 or earlier has no operator, and may have no action. */
     private static AuditedChange describeResult(RequestTable.Entry request) {
         CommandResult result = request.result();
         return new AuditedChange(

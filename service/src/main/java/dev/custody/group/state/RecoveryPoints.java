@@ -152,13 +152,21 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
                 .orElse(null);
     }
 
-    /** Returns the layer of the newest other point from which {@code point} descends, or {@link Layers#EMPTY}. */
+    /**
+     * Returns the layer of the newest earlier state of the disks that is a point, or {@link Layers#EMPTY}. That is an ancestor of
+     * {@code point}, or a point of its own region that a restore has replaced.
+     */
     public long findPreviousLayerId(StoredBackup point) {
         return streamPoints()
-                .filter(other -> other.layerId() != point.layerId() && point.descendsFrom(other))
+                .filter(other -> other.layerId() != point.layerId()
+                        && (point.descendsFrom(other) || precedesInRegion(other, point)))
                 .max(LOG_ORDER)
                 .map(StoredBackup::layerId)
                 .orElse(Layers.EMPTY);
+    }
+
+    private static boolean precedesInRegion(StoredBackup earlier, StoredBackup later) {
+        return earlier.label().region().equals(later.label().region()) && LOG_ORDER.compare(earlier, later) < 0;
     }
 
     public int countPoints(Backup.Cause cause) {

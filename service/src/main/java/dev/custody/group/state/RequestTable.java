@@ -33,7 +33,7 @@ public final class RequestTable {
     /** Ends the message of a takeover that the peer's failover caused. It is stored, and is that entry's only mark. */
     public static final String PEER_FAILOVER_SUFFIX = " after a planned failover";
 
-    /** {@code action} is null if an abort arrived before any attempt. A reseed is recorded as a resync. */
+    /** {@code action} is null if an abort of 0.4.0 or earlier arrived before any attempt. A reseed is recorded as a resync. */
     public record Entry(
             @Stored("requestId") String requestId,
             @Stored("action") @Nullable JobAction action,
@@ -155,7 +155,7 @@ public final class RequestTable {
                                 && entry.result().message().startsWith(formatBackupDeletion(label.id())));
     }
 
-    /** An abort that precedes its attempt leaves an entry without an action, which counts too. */
+    /** An entry without an action may be a failover's, and counts too. */
     public @Nullable AbortedFailover findAbortedFailover(long timeMillis) {
         return entries.values().stream()
                 .filter(entry -> !entry.hasActed() && (entry.action() == null || entry.action() == JobAction.FAILOVER))
