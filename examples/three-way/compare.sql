@@ -22,12 +22,20 @@ UNION ALL SELECT 'survivor', * FROM survivor;
 -- .import ignores a failure of its COMMIT.
 SELECT 'only ' || count(*) || ' of 3 sides were imported' FROM records WHERE kind = 'end' HAVING count(*) != 3;
 
+-- A damaged index can let a key repeat.
+CREATE TABLE ambiguous_keys AS
+SELECT DISTINCT json_array(table_name, normalized_key) FROM records WHERE kind = 'row'
+GROUP BY table_name, normalized_key, side HAVING count(*) > 1 OR normalized_key = '';
+
 CREATE TABLE versions AS
-WITH identified_rows AS (
-  -- Without a unique key, a row is identified by its content and its number among equal rows.
-  SELECT *, iif(normalized_key = '', content || exact_content, normalized_key) AS identity FROM records WHERE kind = 'row'
-), numbered_rows AS (
-  SELECT *, row_number() OVER (PARTITION BY table_name, identity, side ORDER BY content, exact_content) AS number FROM identified_rows
+WITH numbered_rows AS (
+  SELECT *, normalized_key AS identity, 1 AS number
+  FROM records WHERE kind = 'row' AND json_array(table_name, normalized_key) NOT IN ambiguous_keys
+  UNION ALL
+  -- Without a key, a row is identified by its content and its number among equal rows.
+  SELECT *, row_number() OVER (PARTITION BY table_name, identity, side ORDER BY content, exact_content) FROM (
+    SELECT *, iif(normalized_key = '', content || exact_content, normalized_key) AS identity
+    FROM records WHERE kind = 'row' AND json_array(table_name, normalized_key) IN ambiguous_keys)
 )
 SELECT table_name,
   iif(max(normalized_key) = '', max(content) || '#' || number,

@@ -8,6 +8,6 @@ Found by a model tester of 0.4.0, with `equal_keys_have_no_conflict`. `Ann@examp
 
 **Test.** `reportsConflictOfEqualKeysInDifferentSpellings`, in `SqliteRowChangesTest` and `PostgresqlRowChangesTest`.
 
-**Cost.** Keys with a custom collation or a type such as `jsonb` need a manual check. The dumps are larger.
+**Cost.** Keys with a custom collation or a type such as `jsonb` need a manual check. With 300,000 SQLite rows, the script took 14 s in place of 9 s (one run on a shared machine).
 
 **What failed.** PostgreSQL's hash functions follow its equality, but were rejected as the key, because unequal values can share a hash.

@@ -53,6 +53,18 @@ class SqliteRowChangesTest {
         assertThat(listChanges()).containsExactly("lines,insert,no", "lines,insert,no");
     }
 
+    /** The index was built under another collation, so two rows have equal keys. */
+    @Test
+    void listsEveryRowOfRepeatedKey() throws IOException {
+        createImages(
+                "CREATE TABLE users(email TEXT PRIMARY KEY COLLATE BINARY)",
+                "INSERT INTO users VALUES ('Ann'), ('ann'); PRAGMA writable_schema = ON;"
+                        + "UPDATE sqlite_schema SET sql = replace(sql, 'BINARY', 'NOCASE')",
+                "");
+
+        assertThat(listChanges()).containsExactly("sqlite_schema,update,no", "users,insert,no", "users,insert,no");
+    }
+
     @Test
     void reportsConflictOfEqualKeysInDifferentSpellings() throws IOException {
         createImages(
