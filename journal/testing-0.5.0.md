@@ -60,7 +60,6 @@ All ranges overlap, and the runs are too short to show a cost below about 10% fo
 
 ## Leads that nobody has run
 
-- `SlowNodeResyncTest.completesEveryStandDownBesideBulkTraffic` depends on the schedule. With one more log entry, a primary changed twice and one of 24 stand-downs was interrupted (2631aa04). The cause is unknown.
 - A transient read error at a start may discard ZooKeeper's database (`MemberDirectory.loadHistory`). A failed `DurableSnapLog.append` does not reach the fatal handler.
 - An unreadable record stops the witness from starting, and a full disk halts it when it stores a revocation.
 - A standby that cannot place a new group is silent, so the group logs `cut` and passes its RPO. A `report` group hides its `cut` when it changes to `enforce`.

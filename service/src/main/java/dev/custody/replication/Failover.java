@@ -83,6 +83,7 @@ final class Failover {
         // An isolated member could not commit, and would only depose a primary that can.
         long reachableCount = Placements.listInvolvedNodes(placement).stream()
                 .filter(context.detector()::hasRepliedRecently)
+                .filter(name -> primary == null || context.detector().hasAnsweredDuringSilence(name, primary))
                 .count();
         return placement.term() == replica.getCopy().getTerm()
                 && reachableCount >= Placements.getMinInSyncCount(placement);

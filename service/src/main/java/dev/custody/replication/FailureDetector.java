@@ -49,6 +49,10 @@ final class FailureDetector {
         /** When another node last confirmed that this boot's heartbeats reach it. */
         long lastConfirmationTick = -SUSPICION_TICKS;
 
+        /** The heartbeats with a higher sequence were sent when its present silence was about to become a suspicion; 0 without one. */
+        long silentSinceSequence;
+
+        long lastAnsweredSequence;
         boolean replaced;
         boolean stopping;
         /** From the last reply. */
@@ -164,6 +168,20 @@ final class FailureDetector {
                         || tickCount - getBoot(node).lastReplyTick <= SUSPICION_TICKS - MAX_BATCHED_SILENCE_TICKS);
     }
 
+    /**
+     * Returns whether {@code nodeName} has answered a heartbeat that was sent late in the silence of {@code suspect}. Until then, the
+     * replies of both may be waiting in one queue in front of this node, whose earlier replies can have arrived far apart.
+     */
+    boolean hasAnsweredDuringSilence(String nodeName, NodeId suspect) {
+        NodeId node = findLiveBoot(nodeName);
+        Boot suspectBoot = findBoot(suspect);
+        return node != null
+                && (node.equals(network.getLocalNode())
+                        || suspectBoot == null
+                        || suspectBoot.replaced
+                        || getBoot(node).lastAnsweredSequence > suspectBoot.silentSinceSequence);
+    }
+
     /** Returns whether a boot of {@code nodeName} is replying and has not announced its exit. */
     boolean isAvailable(String nodeName) {
         NodeId node = findLiveBoot(nodeName);
@@ -208,6 +226,10 @@ final class FailureDetector {
     boolean advanceTick() {
         tickCount++;
         silentNodes = listSilentNodes();
+        for (NodeId node : silentNodes) {
+            Boot boot = getBoot(node);
+            boot.silentSinceSequence = boot.silentSinceSequence == 0 ? lastSequence : boot.silentSinceSequence;
+        }
         boolean hasNewSuspect = false;
         for (Map.Entry<String, Peer> entry : peers.entrySet()) {
             Peer peer = entry.getValue();
@@ -251,6 +273,8 @@ final class FailureDetector {
         boot.stopping |= reply.stopping();
         boot.isCatalogConnected = reply.isCatalogConnected();
         boot.lastReplyTick = tickCount;
+        boot.silentSinceSequence = 0;
+        boot.lastAnsweredSequence = Math.max(boot.lastAnsweredSequence, reply.request().sequence());
         peer.lastResponder = sender;
         peer.syncMillis = reply.syncMillis();
         reply.runningNodes().forEach(node -> getBoot(node).lastConfirmationTick = tickCount);

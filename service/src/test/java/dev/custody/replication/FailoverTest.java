@@ -62,6 +62,21 @@ class FailoverTest extends GroupFixture {
         assertEquals(List.of("n1", "n3"), listInSyncNames());
     }
 
+    /** A queue builds up in front of n2, and the last replies that pass it arrive {@code gapMillis} apart. */
+    @ParameterizedTest
+    @ValueSource(ints = {750, 1000, 1250, 1500})
+    void followerBehindAQueueDoesNotTakeThePrimaryForCrashed(int gapMillis) {
+        long failoverTerm = getPlacement().failoverTerm();
+        region.getFabric().blockRoute("n1", "n2");
+        region.getScheduler().runFor(Duration.ofMillis(gapMillis));
+        region.getFabric().blockRoute("n3", "n2");
+        runForSeconds(4);
+        region.getFabric().healPartitions();
+        region.waitForConvergence();
+
+        assertEquals(failoverTerm, getPlacement().failoverTerm());
+    }
+
     @Test
     void writesWaitInsteadOfCommittingOnOneCopy() {
         cutPower("n2", "n3");
