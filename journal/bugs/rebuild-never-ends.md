@@ -8,7 +8,7 @@ Found by a model tester of 0.4.0 (`rebuild_never_ends`). Nine full images were i
 
 **Test.** `RetainedLogSpaceTest.rebuildEndsAlthoughItsLogDoesNotFit`.
 
-**Cost.** Such a group writes at half of the rebuild's rate, and can wait 3 s if the copy does not advance.
+**Cost.** Such a group writes at half of the rebuild's rate, and [waits longer](queued-rebuilds-never-end.md) if the copy does not advance.
 
 Two versions failed that test. Pacing from a copy's first confirmed chunk left a gap in which the writer changed its whole working set again. Pacing only the copies
 shrank them as planned, but the writer then outran the last short log before `CatchUpPacer` had observed it for 10 s.

@@ -128,7 +128,7 @@ final class CopyReceiver {
     }
 
     private CopyPriority getPriority() {
-        return new CopyPriority(offer.replicaCount(), offer.byteCount());
+        return new CopyPriority(offer.replicaCount(), offer.byteCount(), offer.isPaced());
     }
 
     /** Images that fit only one at a time would fill the volume together, and all be abandoned. */

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Sends what a follower lacks of the local replica. The follower ends the session once it has installed that. */
 final class CopySender {
     private static final int CHUNK_BLOCK_COUNT = 256;
+
+    /** A paced group commits as chunks are confirmed, which must be often even if the copy has a small share of a slow path. */
+    private static final int PACED_CHUNK_BLOCK_COUNT = 32;
+
     private static final int WINDOW_CHUNK_COUNT = 16;
     private static final int PROBE_TICKS = 4;
     private static final int FAILURE_RETRY_TICKS = 20;
@@ -27,8 +31,15 @@ final class CopySender {
      * @param byteCount an estimate of the blocks to send
      * @param isIncremental the copy is cancelled unless the follower's data turns out to be reusable
      * @param skipsDamage see {@link ReplicaExport#skipDamagedIndexes}
+     * @param isPaced see {@link CopyPriority#isPaced}
      */
-    record Plan(long sessionId, long byteCount, boolean isIncremental, boolean skipsDamage, boolean isReceiverEmpty) {}
+    record Plan(
+            long sessionId,
+            long byteCount,
+            boolean isIncremental,
+            boolean skipsDamage,
+            boolean isReceiverEmpty,
+            boolean isPaced) {}
 
     private final ReplicationContext context;
     private final Primary primary;
@@ -136,7 +147,7 @@ final class CopySender {
     }
 
     private CopyPriority getPriority() {
-        return new CopyPriority(primary.getFollowers().countIntactMembers(), plan.byteCount());
+        return new CopyPriority(primary.getFollowers().countIntactMembers(), plan.byteCount(), plan.isPaced());
     }
 
     private CopyOffer createOffer() {
@@ -147,7 +158,8 @@ final class CopySender {
                 plan.byteCount(),
                 getPriority().replicaCount(),
                 primary.getCopy().getStore().getChanges().listTermEnds(),
-                primary.getCopy().listKnownRanges());
+                primary.getCopy().listKnownRanges(),
+                plan.isPaced());
     }
 
     private void startExport() {
@@ -174,7 +186,10 @@ final class CopySender {
         while (export != null && requestedChunkCount + unconfirmedChunks.size() < WINDOW_CHUNK_COUNT) {
             requestedChunkCount++;
             ReplicaHeader header = export.getHeader();
-            export.requestChunk(CHUNK_BLOCK_COUNT, chunk -> sendChunk(header, chunk), _ -> handleDamage());
+            export.requestChunk(
+                    plan.isPaced() ? PACED_CHUNK_BLOCK_COUNT : CHUNK_BLOCK_COUNT,
+                    chunk -> sendChunk(header, chunk),
+                    _ -> handleDamage());
         }
     }
 

@@ -274,7 +274,8 @@ final class FailureDetector {
         boot.isCatalogConnected = reply.isCatalogConnected();
         boot.lastReplyTick = tickCount;
         boot.silentSinceSequence = 0;
-        boot.lastAnsweredSequence = Math.max(boot.lastAnsweredSequence, reply.request().sequence());
+        boot.lastAnsweredSequence =
+                Math.max(boot.lastAnsweredSequence, reply.request().sequence());
         peer.lastResponder = sender;
         peer.syncMillis = reply.syncMillis();
         reply.runningNodes().forEach(node -> getBoot(node).lastConfirmationTick = tickCount);

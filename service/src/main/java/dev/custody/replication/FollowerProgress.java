@@ -420,7 +420,8 @@ final class FollowerProgress {
         sessionId = primary.createSessionId();
         // An outdated copy, or an absent member, may hold the range that the primary cannot read.
         boolean skipsDamage = isEmpty() && primary.getFollowers().isEveryMemberDamaged();
-        var plan = new CopySender.Plan(sessionId, estimateCopyBytes(), canSendChanges(), skipsDamage, isEmpty());
+        var plan = new CopySender.Plan(
+                sessionId, estimateCopyBytes(), canSendChanges(), skipsDamage, isEmpty(), hasOutlastedLog);
         close();
         meter.startCopy(stagedBytes);
         copySender = new CopySender(context, primary, node, plan);
@@ -459,6 +460,7 @@ final class FollowerProgress {
     /** Ends the session, so that commits no longer wait for the follower. */
     private void waitForSpace() {
         close();
+        copyPacer = null;
         sessionId = primary.createSessionId();
         if (waitStartTick == NOT_WAITING) {
             waitStartTick = context.getTickCount();

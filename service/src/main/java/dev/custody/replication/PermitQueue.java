@@ -15,6 +15,7 @@ final class PermitQueue {
         private final Supplier<CopyPriority> priority;
         private final Runnable onGranted;
         private boolean granted;
+        private boolean isPaced;
 
         private Permit(Supplier<CopyPriority> priority, Runnable onGranted) {
             this.priority = priority;
@@ -31,6 +32,7 @@ final class PermitQueue {
             if (granted) {
                 granted = false;
                 availableCount++;
+                pacedCount -= isPaced ? 1 : 0;
                 grantTask.scheduleRun();
             }
         }
@@ -39,6 +41,7 @@ final class PermitQueue {
     private final SequencedSet<Permit> waiting = new LinkedHashSet<>();
     private final CoalescedTask grantTask;
     private int availableCount;
+    private int pacedCount;
 
     PermitQueue(EventLoop loop, int permitCount) {
         availableCount = permitCount;
@@ -64,7 +67,7 @@ final class PermitQueue {
 
     private @Nullable Permit findNextPermit() {
         return waiting.stream()
-                .filter(permit -> availableCount + permit.priority.get().countExtraPermits() > 0)
+                .filter(permit -> availableCount + permit.priority.get().countExtraPermits(pacedCount) > 0)
                 .min(Comparator.comparing(permit -> permit.priority.get()))
                 .orElse(null);
     }
@@ -73,6 +76,8 @@ final class PermitQueue {
         for (Permit permit = findNextPermit(); permit != null; permit = findNextPermit()) {
             waiting.remove(permit);
             availableCount--;
+            permit.isPaced = permit.priority.get().isPaced();
+            pacedCount += permit.isPaced ? 1 : 0;
             permit.granted = true;
             permit.onGranted.run();
         }

@@ -469,7 +469,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(4) long byteCount,
             @Wire(5) int replicaCount,
             @Wire(6) List<LogPosition> termEnds,
-            @Wire(20) List<AddressRange> damagedRanges)
+            @Wire(20) List<AddressRange> damagedRanges,
+            @Wire(21) boolean isPaced)
             implements PrimaryMessage {}
 
     /** A session of one message: the follower discards its outdated copy if it then has {@code requiredBytes}. */

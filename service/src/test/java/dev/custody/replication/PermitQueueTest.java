@@ -54,15 +54,30 @@ class PermitQueueTest {
         requestPermit("large", 2, 9000);
         assertThat(startedNames).containsExactly("first");
 
-        priorities.put("large", new CopyPriority(1, 9000L << 20));
+        priorities.put("large", new CopyPriority(1, 9000L << 20, false));
         queue.reviewPriorities();
         scheduler.runFor(Duration.ofSeconds(1));
 
         assertThat(startedNames).containsExactly("first", "large");
     }
 
+    @Test
+    void startsPacedCopiesAtOnceAndThenOnlyThoseOfGroupsThatCannotWrite() {
+        for (String name : List.of("paced", "second paced", "third paced")) {
+            requestPermit(name, new CopyPriority(2, 9000L << 20, true));
+        }
+        requestPermit("small", 2, 64);
+        requestPermit("stalled", 1, 9000);
+
+        assertThat(startedNames).containsExactly("first", "paced", "second paced", "third paced", "stalled");
+    }
+
     private void requestPermit(String name, int replicaCount, long mebibytes) {
-        priorities.put(name, new CopyPriority(replicaCount, mebibytes << 20));
+        requestPermit(name, new CopyPriority(replicaCount, mebibytes << 20, false));
+    }
+
+    private void requestPermit(String name, CopyPriority priority) {
+        priorities.put(name, priority);
         permits.put(name, queue.requestPermit(() -> priorities.get(name), () -> startedNames.add(name)));
         scheduler.runFor(Duration.ofSeconds(1));
     }

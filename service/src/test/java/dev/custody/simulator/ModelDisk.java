@@ -89,6 +89,14 @@ final class ModelDisk {
                 .isNull();
     }
 
+    /** Returns once the write is submitted. The result is its error, or null. */
+    CompletableFuture<DiskError> startDenseWrite(int offset, int length) {
+        byte[] data = new byte[length];
+        scheduler.getRandom().nextBytes(data);
+        System.arraycopy(data, 0, expected, offset, length);
+        return startCall(callback -> handle.writeData(offset, data, callback));
+    }
+
     /** Keeps one more write in flight while they are refused for a stale client. */
     void repeatRefusedWrite() {
         loop.execute(() -> handle.writeData(0, new byte[] {1}, error -> {

@@ -85,6 +85,10 @@ final class SimulatedNode {
         return ReplicaStates.findState(replicaManager, groupId);
     }
 
+    ReplicaManager getReplicaManager() {
+        return replicaManager;
+    }
+
     boolean isAlive() {
         return !process.loop().isKilled();
     }
