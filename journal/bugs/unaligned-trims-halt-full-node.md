@@ -20,4 +20,8 @@ it only postpones the error, and takes the space from the requests that free som
 **Open.** Zeroing was promised to go on without space. That needs a stored and mirrored form of a partly zeroed block, which every layer, run and delta lacks, and was not
 attempted. `UnalignedTrimTest.acceptsShortTrimsOfWholeDisk` is expected to fail.
 
+A second look, by reading only, found no cheaper way. The test's 512 trims change 4 MiB of blocks in part, the cut's snapshot needs all the old ones, and the reserve is 1 MiB, so no policy for the reserve can pass it.
+Keeping the zeroed ranges in the group's state, and writing the blocks once there is space, needs no new layer format. But no snapshot could be taken until then, so a stand-down, a backup and the mirror would wait for space,
+which a custody change must never do. Answering a `TRIM` with success and no effect is allowed by NBD, but breaks the promise that trimmed ranges read as zero. `ENOSPC` changes nothing, so it stays.
+
 **Test.** `UnalignedTrimTest`.

@@ -123,8 +123,11 @@ public final class DiskHandle {
         });
     }
 
-    /** Runs {@code callback} once the group would serve a request at once, unless the handle is revoked first. One call at a time. */
+    /** Runs {@code callback} once the group would serve a request at once, unless the handle is revoked first. A call cancels the previous one. */
     public void awaitAdmission(boolean isWrite, Runnable callback) {
+        if (admissionCall != null) {
+            admissionCall.cancelCall();
+        }
         admissionCall =
                 group.callUntilAnswered(new GroupRequest.AwaitAdmission(attachment, isWrite), _ -> callback.run());
     }

@@ -55,12 +55,25 @@ final class ShardMemory {
     /** For spilled data. The later writes that wait for it may fill {@link #shardPool}, and cannot be spilled to a full volume. */
     private final CreditPool reloadPool;
 
+    /**
+     * For the requests that wait for {@link #shardPool} while it has {@link #unspillableReservations}. Their group must have just
+     * confirmed that it is serving, or the waiting writes of the stalled groups would fill this pool too.
+     */
+    private final CreditPool overflowPool;
+
+    /** The stalled writes whose data the volume has refused. */
+    private final Set<Reservation> unspillableReservations = new HashSet<>();
+
+    /** Those that wait for {@link #shardPool}, and have not yet turned to {@link #overflowPool}. */
+    private final Set<Reservation> waitingReservations = new LinkedHashSet<>();
+
     private final Map<Flow, Group> groups = new HashMap<>();
 
     ShardMemory(EventLoop loop) {
         this.loop = loop;
         shardPool = new CreditPool(loop, SHARD_BYTES, SHARD_RESERVE_BYTES);
         reloadPool = new CreditPool(loop, GROUP_BYTES, 0);
+        overflowPool = new CreditPool(loop, GROUP_BYTES, 0);
     }
 
     Account openAccount(UUID groupId, Client client) {
@@ -95,6 +108,14 @@ final class ShardMemory {
         }
     }
 
+    private void offerOverflowPool() {
+        if (!unspillableReservations.isEmpty()) {
+            List<Reservation> reservations = List.copyOf(waitingReservations);
+            waitingReservations.clear();
+            reservations.forEach(Reservation::awaitOverflowAdmission);
+        }
+    }
+
     /** One connection's reservations. */
     final class Account {
         private final Group group;
@@ -116,7 +137,8 @@ final class ShardMemory {
         /**
          * Returns the memory of the next request, or null if the client must repeat the call when it is told to.
          *
-         * @param awaitAdmission runs its argument, in a later task, once the group would serve the request
+         * @param awaitAdmission runs its argument, in a later task, once the group would serve the request. A call
+         *     cancels the previous one
          */
         @Nullable
         Reservation tryReserve(long byteCount, Consumer<Runnable> awaitAdmission) {
@@ -156,10 +178,10 @@ final class ShardMemory {
             boolean isSmall = byteCount <= MAX_SMALL_REQUEST_BYTES;
             boolean isFirst = reservationCount == 0;
             if ((isSmall && isFirst) || shardPool.getUsedBytes() + byteCount <= PRESSURE_THRESHOLD_BYTES) {
-                nextReservation = new Reservation(this, byteCount);
+                nextReservation = new Reservation(this, byteCount, awaitAdmission);
                 nextReservation.requestGroupCredit();
             } else if (isSmall || isFirst || fitsShare(byteCount)) {
-                var reservation = new Reservation(this, byteCount);
+                var reservation = new Reservation(this, byteCount, awaitAdmission);
                 nextReservation = reservation;
                 awaitAdmission.accept(() -> {
                     if (!isClosed) {
@@ -175,11 +197,22 @@ final class ShardMemory {
     final class Reservation {
         private final Account account;
         private final long byteCount;
+        private final Consumer<Runnable> awaitAdmission;
         private CreditPool.@Nullable Credit groupCredit;
+
+        /** Once granted, it is from any of the shard's three pools. */
         private CreditPool.@Nullable Credit shardCredit;
+
+        /** Not null while the request waits in both pools. The first grant ends both waits. */
+        private CreditPool.@Nullable Credit overflowCredit;
+
+        /** Not null while the request waits for the shard's pool. */
+        private @Nullable Runnable onGranted;
+
         private long stallTimeoutMillis = CreditPool.STALL_TIMEOUT_MILLIS;
 
-        private Reservation(Account account, long byteCount) {
+        private Reservation(Account account, long byteCount, Consumer<Runnable> awaitAdmission) {
+            this.awaitAdmission = awaitAdmission;
             this.account = account;
             this.byteCount = byteCount;
         }
@@ -198,7 +231,15 @@ final class ShardMemory {
             stallTimeoutMillis *= 2;
         }
 
+        /** Records that the request has stalled, and cannot give its memory back. */
+        void markUnspillable() {
+            unspillableReservations.add(this);
+            offerOverflowPool();
+        }
+
         void returnMemory() {
+            endWait();
+            unspillableReservations.remove(this);
             account.restoringReservations.remove(this);
             if (shardCredit != null) {
                 shardCredit.releaseCredit();
@@ -251,8 +292,53 @@ final class ShardMemory {
             }
         }
 
-        private void requestShardCredit(Runnable onGranted) {
-            shardCredit = shardPool.requestCredit(account.group.flow(), byteCount, mayUseShardReserve(), onGranted);
+        private void requestShardCredit(Runnable callback) {
+            shardCredit = shardPool.requestCredit(account.group.flow(), byteCount, mayUseShardReserve(), () -> {
+                endWait();
+                callback.run();
+            });
+            if (!hasMemory()) {
+                onGranted = callback;
+                waitingReservations.add(this);
+                offerOverflowPool();
+            }
+        }
+
+        /** A request that asks for its memory again has just been answered by its group. */
+        private void awaitOverflowAdmission() {
+            if (account.nextReservation == this) {
+                awaitAdmission.accept(this::requestOverflowCredit);
+            } else {
+                loop.execute(this::requestOverflowCredit);
+            }
+        }
+
+        private void requestOverflowCredit() {
+            if (onGranted != null && overflowCredit == null) {
+                overflowCredit =
+                        overflowPool.requestCredit(account.group.flow(), byteCount, false, this::useOverflowCredit);
+                if (overflowCredit.isGranted()) {
+                    useOverflowCredit();
+                }
+            }
+        }
+
+        private void useOverflowCredit() {
+            Runnable callback = requireNonNull(onGranted);
+            requireNonNull(shardCredit).releaseCredit();
+            shardCredit = overflowCredit;
+            overflowCredit = null;
+            endWait();
+            callback.run();
+        }
+
+        private void endWait() {
+            onGranted = null;
+            waitingReservations.remove(this);
+            if (overflowCredit != null) {
+                overflowCredit.releaseCredit();
+                overflowCredit = null;
+            }
         }
 
         /** Call it when the connection's other requests have ended while this one waits. */

@@ -129,6 +129,7 @@ final class SpillablePayload implements WritePayload {
             if (isDiscarded) {
                 deleteFile();
             } else if (file == null) {
+                reservation.markUnspillable();
                 reservation.setReclaimer(this::spillData);
             } else {
                 spillData();

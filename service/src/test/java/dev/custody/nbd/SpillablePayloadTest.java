@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +35,7 @@ final class SpillablePayloadTest {
     private final ShardMemory memory = new ShardMemory(loop);
 
     private SpillDirectory directory;
+    private ShardMemory.Reservation firstReservation;
     private SpillablePayload firstWrite;
     private long availableBytes = 1 << 20;
     private int groupCount;
@@ -40,7 +43,8 @@ final class SpillablePayloadTest {
     @BeforeEach
     void fillMemory(@TempDir Path path) throws IOException {
         directory = SpillDirectory.openDirectory(loop, path, () -> availableBytes);
-        firstWrite = startWrite();
+        firstReservation = reserveMemory();
+        firstWrite = new SpillablePayload(DATA, firstReservation, directory);
         startWrites(4);
     }
 
@@ -80,11 +84,63 @@ final class SpillablePayloadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing is spilled to a full volume", withExceptions = AssertionError.class)
     void grantsMemoryBesideStalledWritesOnAFullVolume() {
         availableBytes = 0;
 
         assertThat(reserveMemory()).isNotNull();
+    }
+
+    @Test
+    void servesLargeRequestsInTurnWhileWritesOfGroupsThatHaveStalledSinceTheirAdmissionWait() {
+        availableBytes = 0;
+        ShardMemory.Account stalledAccount = openAccount();
+        var admissionCount = new AtomicInteger();
+        Consumer<Runnable> admitOnce = onAdmitted -> {
+            if (admissionCount.incrementAndGet() == 1) {
+                loop.execute(onAdmitted);
+            }
+        };
+        assertThat(stalledAccount.tryReserve(RESERVED_BYTES, admitOnce)).isNull();
+
+        for (int requestCount = 0; requestCount < 3; requestCount++) {
+            ShardMemory.Reservation reservation = reserveMemory();
+            assertThat(reservation).isNotNull();
+            reservation.releaseReservation();
+        }
+        assertThat(stalledAccount.tryReserve(RESERVED_BYTES, admitOnce)).isNull();
+    }
+
+    @Test
+    void grantsTheMemoryOfAnAnsweredWriteToARequestThatAlsoWaitsForTheOverflow() {
+        availableBytes = 0;
+        ShardMemory.Reservation overflowReservation = reserveMemory();
+        ShardMemory.Account account = openAccount();
+        assertThat(account.tryReserve(RESERVED_BYTES, loop::execute)).isNull();
+        scheduler.runFor(Duration.ofMinutes(1));
+        assertThat(account.tryReserve(RESERVED_BYTES, loop::execute)).isNull();
+
+        firstWrite.discardPayload();
+        firstReservation.releaseReservation();
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(account.tryReserve(RESERVED_BYTES, loop::execute)).isNotNull();
+
+        overflowReservation.releaseReservation();
+        assertThat(reserveMemory()).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a write that stalls in the overflow cannot be spilled either",
+            withExceptions = AssertionError.class)
+    void grantsMemoryAfterAnotherGroupHasStalledInTheOverflow() {
+        availableBytes = 0;
+        startWrite();
+
+        assertThat(reserveMemory()).isNotNull();
+    }
+
+    private ShardMemory.Account openAccount() {
+        return memory.openAccount(new UUID(0, ++groupCount), new IdleClient());
     }
 
     private void startWrites(int writeCount) {
@@ -99,7 +155,7 @@ final class SpillablePayloadTest {
 
     /** Returns null if a new group gets no memory within a minute. */
     private ShardMemory.Reservation reserveMemory() {
-        ShardMemory.Account account = memory.openAccount(new UUID(0, ++groupCount), new IdleClient());
+        ShardMemory.Account account = openAccount();
         ShardMemory.Reservation reservation = account.tryReserve(RESERVED_BYTES, loop::execute);
         scheduler.runFor(Duration.ofMinutes(1));
         return reservation != null ? reservation : account.tryReserve(RESERVED_BYTES, loop::execute);
