@@ -8,4 +8,6 @@ Found by a model tester of 0.4.0, with `orphaned_run_corrupts_repeated_result`. 
 
 **Test.** `OrphanedRunTest.storesOnlyOutputOfSuccessfulRun`.
 
+**The script** held unchanged with this fix. Since the survivor of a split fences the other side's stale clients, its set-up fails, because `nbdfuse` sends no `NBD_CMD_DISC`. A copy that runs `attachment clear GROUP --region south --yes` before the survivor's `DELETE` holds.
+
 **Cost.** None.
