@@ -12,6 +12,7 @@ import dev.custody.control.ChangeRequestCounter;
 import dev.custody.control.Maintenance;
 import dev.custody.control.Region;
 import dev.custody.control.RegionException;
+import dev.custody.control.Worker;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.control.jobs.RequestIdConflictException;
 import dev.custody.group.rpc.AttachmentLister;
@@ -30,6 +31,7 @@ import io.javalin.json.JavalinJackson;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,9 @@ public final class ApiServer implements AutoCloseable {
     private final List<Route> routes = new ArrayList<>();
     private final ApiConnectionLimit connectionLimit = new ApiConnectionLimit();
     private final RequestMemory memory;
+    private final PauseMonitor pauses;
+    private final Worker pauseSampler =
+            new Worker("pause-monitor", failure -> LOG.error("the change count was not sampled", failure));
     private final RequestAuditor auditor;
     private final ConsolePages console;
     private final Javalin javalin;
@@ -75,7 +80,8 @@ public final class ApiServer implements AutoCloseable {
         this.settings = settings;
         this.monitor = monitor;
         memory = new RequestMemory(settings.maxRequestMemoryBytes());
-        auditor = new RequestAuditor(auditTrail, changes, new ReentrantLock(true));
+        pauses = new PauseMonitor(changes, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        auditor = new RequestAuditor(auditTrail, changes, new ReentrantLock(true), pauses);
         console = new ConsolePages(region, settings.tls() != null);
         GroupCalls calls = new GroupCalls(groupClient);
         GroupFinder finder = new GroupFinder(region, calls);
@@ -116,6 +122,11 @@ public final class ApiServer implements AutoCloseable {
         ApiServer server = new ApiServer(
                 settings, region, maintenance, groupClient, attachments, jobStore, auditTrail, changes, monitor);
         server.javalin.start(settings.bindHost(), settings.port());
+        server.pauseSampler.scheduleRepeatedly(PauseMonitor.SAMPLE_INTERVAL, () -> {
+            if (monitor.hasStarted()) {
+                server.pauses.takeSample();
+            }
+        });
         return server;
     }
 
@@ -125,6 +136,7 @@ public final class ApiServer implements AutoCloseable {
 
     @Override
     public void close() {
+        pauseSampler.close();
         javalin.stop();
     }
 

@@ -1,5 +1,7 @@
 package dev.custody.api;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.ChangeCount;
 import dev.custody.control.ChangeRequestCounter;
@@ -16,23 +18,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a request that its client has abandoned from undoing a later one. The header {@link ChangeCount#HEADER} proves
- * that no related change lies in between. Without it, only a closed connection shows that the client has left.
+ * that no related change lies in between. Without it, a request is checked against the changes since a pause of this node, or
+ * since its {@link Arrival}, and a closed connection shows that the client has left.
  */
 final class ChangeRequest {
     private static final Pattern COUNT = Pattern.compile("\\d{1,18}");
     private static final long LOCK_TIMEOUT_SECONDS = 2;
 
+    /** The start of a request's handling, before its body is read. {@code changeCount} is null unless it was read then. */
+    record Arrival(long monotonicMillis, @Nullable Integer changeCount) {}
+
     private final Context context;
+    private final PauseMonitor pauses;
+    private final Arrival arrival;
     private final ChangeRequestCounter counter;
     private final Lock lock;
 
     /** Includes this request once it has begun. Null without the header. */
     private @Nullable Integer expectedCount;
 
-    private boolean hasBegun;
+    /** The count that this request has set. Null until it has begun. */
+    private @Nullable Integer ownCount;
 
     /** The request's body must have been read. */
-    ChangeRequest(Context context, ChangeRequestCounter counter, Lock lock) {
+    ChangeRequest(Context context, ChangeRequestCounter counter, Lock lock, PauseMonitor pauses, Arrival arrival) {
+        this.pauses = pauses;
+        this.arrival = arrival;
         this.lock = lock;
         this.context = context;
         this.counter = counter;
@@ -51,7 +62,7 @@ final class ChangeRequest {
      */
     @Nullable
     Integer beginChange(ChangeScope scope) {
-        ChangeTable table = hasBegun ? readCheckedTable(scope) : recordChange(scope);
+        ChangeTable table = ownCount != null ? readCheckedTable(scope) : recordChange(scope);
         if (expectedCount == null) {
             checkClientConnected(context);
             return null;
@@ -79,7 +90,7 @@ final class ChangeRequest {
             do {
                 table = tryRecordChange(readCheckedTable(scope), scope);
             } while (table == null);
-            hasBegun = true;
+            ownCount = table.getCount();
             expectedCount = expectedCount == null ? null : table.getCount();
             return table;
         } finally {
@@ -103,7 +114,20 @@ final class ChangeRequest {
         if (expectedCount != null && table.supersedesRequest(scope, expectedCount)) {
             throw createSupersededError();
         }
+        if (expectedCount == null && isOvertaken(scope, table)) {
+            throw new ApiException(
+                    ApiError.Code.SUPERSEDED,
+                    "a related change has begun in the region while this request may have been waiting at the node; if it is still needed, repeat it with the header %s"
+                            .formatted(ChangeCount.HEADER));
+        }
         return table;
+    }
+
+    private boolean isOvertaken(ChangeScope scope, ChangeTable table) {
+        Integer arrivalCount = arrival.changeCount();
+        return (ownCount == null && arrivalCount != null && table.supersedesRequest(scope, arrivalCount))
+                || pauses.isSupersededDuringPause(
+                        scope, arrival.monotonicMillis(), requireNonNullElse(ownCount, 0), table);
     }
 
     private boolean tryLock() {

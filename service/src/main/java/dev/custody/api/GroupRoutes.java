@@ -26,6 +26,8 @@ import java.util.Objects;
 
 /** Applying, listing and inspecting groups. */
 final class GroupRoutes {
+    static final String APPLY_PATH = "/v1/groups/apply";
+
     private static final Duration DIFF_TIMEOUT = Duration.ofHours(1);
 
     private final Region region;
@@ -49,7 +51,7 @@ final class GroupRoutes {
                         call -> describeGroups(finder.queryGroups(call)),
                         "ignore_missing"),
                 Route.createChange(
-                        "/v1/groups/apply",
+                        APPLY_PATH,
                         "apply_groups",
                         RepeatPolicy.RERUN_IF_LATEST,
                         call -> applier.applyFile(call.readBody(ApplyRequest.class), call.getFlag("dry_run"), call),

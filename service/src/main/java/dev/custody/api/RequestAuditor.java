@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApplyResult;
+import dev.custody.api.model.ChangeCount;
 import dev.custody.api.model.GroupRecoveryView;
 import dev.custody.api.model.RequestHeaders;
 import dev.custody.api.model.ServerChangeView;
@@ -30,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * Records each changing request before it runs, so a request that cannot be recorded changes nothing, and runs it once for its request ID. It reads only
  * the conventions that all routes share, and therefore covers a new route without any code for it.
  */
-record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock changeLock) {
+record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock changeLock, PauseMonitor pauses) {
     private static final Logger LOG = LoggerFactory.getLogger(RequestAuditor.class);
     private static final String REQUEST_ID = "request_id";
     private static final String DRY_RUN = "dry_run";
@@ -38,6 +39,7 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
 
     void runAudited(Route route, String action, Context context) throws Exception {
         ApiCall call = new ApiCall(context);
+        var arrival = new ChangeRequest.Arrival(pauses.getMonotonicMillis(), readArrivalCount(route, context));
         BodySummary body = call.summarizeBody(MAX_DETAIL_LENGTH);
         if (call.getFlag(DRY_RUN) || (body.dryRun() && route.path().equals(JobRoutes.JOBS_PATH))) {
             route.handler().handle(context);
@@ -45,7 +47,7 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
         }
         String requestId = resolveRequestId(context, body);
         call.setRequestId(requestId);
-        admitChange(route, context);
+        admitChange(route, context, arrival);
         var event = new AuditEvent(
                 UUID.randomUUID().toString(),
                 System.currentTimeMillis(),
@@ -104,12 +106,20 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
         }
     }
 
-    private void admitChange(Route route, Context context) {
+    /** A group file can take long to arrive. Concurrent jobs for one group are plain use, and must not supersede each other. */
+    private @Nullable Integer readArrivalCount(Route route, Context context) {
+        boolean isUnguardedApply = route.path().equals(GroupRoutes.APPLY_PATH)
+                && context.header(ChangeCount.HEADER) == null
+                && !new ApiCall(context).getFlag(DRY_RUN);
+        return isUnguardedApply ? changes.readLatestCount() : null;
+    }
+
+    private void admitChange(Route route, Context context, ChangeRequest.Arrival arrival) {
         if (route.servedWhileStarting()) {
             ChangeRequest.checkClientConnected(context);
             return;
         }
-        new ApiCall(context).setChange(new ChangeRequest(context, changes, changeLock));
+        new ApiCall(context).setChange(new ChangeRequest(context, changes, changeLock, pauses, arrival));
     }
 
     /** A response with status 200 can report groups that were refused or have failed. */

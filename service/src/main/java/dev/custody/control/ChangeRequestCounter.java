@@ -10,6 +10,12 @@ public interface ChangeRequestCounter {
     /** The result may be outdated. */
     ChangeTable readTable();
 
+    /** The result may be outdated. */
+    int readCount();
+
+    /** Returns the count as of a moment during this call. */
+    int readLatestCount();
+
     /** Stores {@code table} if the stored count is one below its own, and returns whether it did. */
     boolean tryStoreTable(ChangeTable table);
 

@@ -26,6 +26,18 @@ public record ZooKeeperChangeRequestCounter(CuratorFramework curator) implements
     }
 
     @Override
+    public int readCount() {
+        Stat stat = StoreClient.callStore(() -> curator.checkExists().forPath(PATH));
+        return stat == null ? 0 : stat.getVersion();
+    }
+
+    @Override
+    public int readLatestCount() {
+        QuorumBarrier.awaitCommittedWrites(curator);
+        return readCount();
+    }
+
+    @Override
     public boolean tryStoreTable(ChangeTable table) {
         return StoreClient.tryWrite(
                 () -> curator.setData().withVersion(table.getCount() - 1).forPath(PATH, table.encodeCells()));

@@ -164,6 +164,13 @@ public record CustodyRules(String groupName, RegionPair regions) {
                                 + NEW_REQUEST_ADVICE);
     }
 
+    public Refusal refuseLaterTakeover(PeerRecord peer) {
+        return refuse(
+                EPOCH_CHANGED,
+                "{peer} has taken over since this request was submitted, and is now " + describe(peer.custody())
+                        + NEW_REQUEST_ADVICE);
+    }
+
     public @Nullable Refusal checkSpace(long requiredBytes, long availableBytes) {
         if (requiredBytes <= availableBytes) {
             return null;

@@ -2,6 +2,7 @@ package dev.custody.mirror;
 
 import dev.custody.model.HoldRecord;
 import dev.custody.model.Wire;
+import java.util.List;
 import java.util.Map;
 
 /** A call to the group's primary in the peer region, with reply type {@code R}. It travels in a custody query, and is safe to repeat. */
@@ -27,6 +28,16 @@ public sealed interface BackupQuestion<R extends BackupReply> {
         @Override
         public Class<BackupReply.Vote> getReplyType() {
             return BackupReply.Vote.class;
+        }
+    }
+
+    /** The receiver deletes its copies too, except one that it has held or begun to restore since its vote ended. From feature level 2. */
+    @Wire(5)
+    record CompleteDeletions(@Wire(1) List<DeletionNotice> notices)
+            implements BackupQuestion<BackupReply.DeletionsCompleted> {
+        @Override
+        public Class<BackupReply.DeletionsCompleted> getReplyType() {
+            return BackupReply.DeletionsCompleted.class;
         }
     }
 

@@ -4,6 +4,7 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Wire;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The reply to a {@link BackupQuestion}. It leaves once the state that it describes is committed. */
@@ -20,6 +21,10 @@ public sealed interface BackupReply {
     record CopyResult(
             @Wire(1) @Nullable CommandResult result,
             @Wire(2) @Nullable GroupSpec spec) implements BackupReply {}
+
+    /** The notices of {@code backupIds} need not be sent again. */
+    @Wire(5)
+    record DeletionsCompleted(@Wire(1) List<String> backupIds) implements BackupReply {}
 
     /** {@code objection} is null if the deletion may proceed. */
     @Wire(2)

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientHosts the IP addresses of the clients in {@code unguardedWriters}
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
  * @param timeMillis the sender's wall clock, which gives the age of the times in {@code timeline}; null without that, and from 0.4.0
+ * @param custodyAgeMillis the time since the request that gave the sender its custody, if it remembers that and answers under a confirmed term
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,
@@ -62,7 +63,8 @@ public record PeerReport(
         @Wire(70) boolean lacksPoint,
         @Wire(71) List<String> clientHosts,
         @Wire(501) @Nullable AbortedFailover abortedFailover,
-        @Wire(502) @Nullable Long timeMillis) {
+        @Wire(502) @Nullable Long timeMillis,
+        @Wire(503) @Nullable Long custodyAgeMillis) {
     /** Above every RPO. */
     public static final long UNKNOWN_AGE_MILLIS = Long.MAX_VALUE;
 
@@ -93,6 +95,7 @@ public record PeerReport(
                 lacksPoint,
                 clientHosts,
                 abortedFailover,
-                timeMillis);
+                timeMillis,
+                custodyAgeMillis);
     }
 }

@@ -80,6 +80,11 @@ public final class Names {
         return jobRequestId + ROW_SEPARATOR + rowIndex;
     }
 
+    /** Returns whether {@code requestId} is that of a job's second or later row for one group. */
+    public static boolean isRowRequestId(String requestId) {
+        return requestId.contains(ROW_SEPARATOR);
+    }
+
     /** Returns the ID under which a group logs that the request's managed servers did not start. */
     public static String formatServerFailureId(String jobRequestId) {
         return jobRequestId + ROW_SEPARATOR + "servers";

@@ -147,7 +147,8 @@ public final class Node {
         region.setLocalBoot(nodeId.bootId(), dataPlane.getInstruments()::hasHungDisk, monitorHostShutdown(directory));
         region.join();
         dataPlane.start(region, auditTrail, witness);
-        region.addControllerListener(new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs")));
+        region.addControllerListener(
+                new JobController(jobStore, dataPlane, dataPlane.createLoop("jobs"), region::findRegionPair));
         JobPruner jobPruner = new JobPruner(region.getCurator(), jobStore);
         region.addControllerListener(jobPruner);
         Worker jobWorker = new Worker("job-maintenance", Node::haltProcess);

@@ -25,6 +25,16 @@ final class InMemoryChangeRequestCounter implements ChangeRequestCounter {
     }
 
     @Override
+    public int readCount() {
+        return table.getCount();
+    }
+
+    @Override
+    public int readLatestCount() {
+        return table.getCount();
+    }
+
+    @Override
     public synchronized boolean tryStoreTable(ChangeTable newTable) {
         if (!hasCount(newTable.getCount() - 1)) {
             return false;

@@ -131,7 +131,7 @@ final class BackupCopiesTest {
 
         fixture.pair.link.setDropFilter(_ -> false);
         fixture.pair.scheduler.runFor(Duration.ofSeconds(35));
-        completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
+        assertThat(findLabel(fixture.south, fixture.backupId)).isNull();
     }
 
     private static boolean reportsDeletion(Message message) {

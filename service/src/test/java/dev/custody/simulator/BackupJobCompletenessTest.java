@@ -9,6 +9,7 @@ import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobSubmitter;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -18,16 +19,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs that act on every selected backup of a group, or on both copies of one. */
 final class BackupJobCompletenessTest {
     private final PairFixture pair = new PairFixture(1, 1 << 16);
 
     @Test
-    @ExpectedToFail(
-            value = "the job's own rows turn the request table over, so row 257 counts as expired",
-            withExceptions = AssertionError.class)
     void holdsMoreBackupsThanRequestTableHasEntries() {
         List<String> backupIds = createPoints(257, true);
 
@@ -37,9 +34,6 @@ final class BackupJobCompletenessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "all rows ask for the peer's vote at once, and it drops the questions above its limit",
-            withExceptions = AssertionError.class)
     void deletesManyBackupsOverWorkingLink() {
         List<String> backupIds = createPoints(160, false);
         pair.link.setDelay(Duration.ofMillis(20), Duration.ofMillis(20));
@@ -55,9 +49,6 @@ final class BackupJobCompletenessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the peer's accepted vote only expires if its own job never arrives",
-            withExceptions = AssertionError.class)
     void deletesBothCopiesOrNeitherIfOnlyOneRegionGetsJob() {
         List<String> backupIds = createPoints(1, false);
 
@@ -67,6 +58,53 @@ final class BackupJobCompletenessTest {
         assertThat(pair.south.awaitStatus(GROUP_NAME).backupCount())
                 .as("south's backupCount, against north's")
                 .isEqualTo(pair.north.awaitStatus(GROUP_NAME).backupCount());
+    }
+
+    @Test
+    void reportsBackupsThatPeersNoticeHasDeletedAsDone() {
+        List<String> backupIds = createPoints(40, false);
+        submitBulkJob(pair.north, JobAction.DELETE_BACKUP, JobTarget.ALL_COPIES, backupIds);
+        pair.awaitStatus(pair.south, status -> status.backupCount() == 0);
+
+        submitBulkJob(pair.south, JobAction.DELETE_BACKUP, JobTarget.ALL_COPIES, backupIds);
+
+        assertThat(awaitUnsuccessfulResults(pair.south)).isEmpty();
+    }
+
+    @Test
+    void completesDeletionAfterCutAndRestartExceptForCopyThatIsHeldMeanwhile() {
+        List<String> backupIds = createPoints(2, false);
+        submitBulkJob(pair.north, JobAction.DELETE_BACKUP, JobTarget.ALL_COPIES, backupIds);
+        assertThat(awaitUnsuccessfulResults(pair.north)).isEmpty();
+        pair.cutLink();
+        pair.restartRegion(pair.north, _ -> {});
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+        submitBulkJob(pair.south, JobAction.HOLD_BACKUP, JobTarget.NONE, backupIds.subList(0, 1));
+        assertThat(awaitUnsuccessfulResults(pair.south)).isEmpty();
+
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+
+        assertThat(pair.south.awaitDetail(GROUP_NAME).backups()).map(Backup::id).containsExactly(backupIds.getFirst());
+    }
+
+    @Test
+    void retriesRequestThatPrecedesBulkJob() {
+        List<String> backupIds = createPoints(257, true);
+        pair.cutLink();
+        pair.runJob(pair.south, JobAction.TAKEOVER);
+        pair.runJob(pair.north, JobAction.RESYNC);
+        JobDefinition resync = pair.north.operator().listJobs().getLast().definition();
+        submitBulkJob(pair.north, JobAction.HOLD_BACKUP, JobTarget.NONE, backupIds);
+        pair.north.awaitJobs();
+        pair.link.healPartitions();
+        pair.awaitStatus(pair.north, GroupReply.Status::splitBrainRisk);
+
+        new JobSubmitter(pair.north.region().getJobStore())
+                .submitJob(resync.requestId(), resync.parameters(), 2, () -> resync);
+
+        CommandResult result = BackupFixture.awaitResult(pair.north, resync.requestId());
+        assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
     }
 
     private List<String> createPoints(int pointCount, boolean isLocalOnly) {

@@ -126,7 +126,9 @@ final class Operator {
                 requestId,
                 parameters,
                 getName(),
-                scheduler.getTimeMillis(),
+                // A stand-down compares the time with its region's clock, and the oracles compare the others' with the
+                // scheduler's.
+                parameters.action().isStandDown() ? getWallClockMillis() : scheduler.getTimeMillis(),
                 List.of(new JobDefinition.Group(
                         status.name(),
                         status.epoch(),
@@ -139,6 +141,10 @@ final class Operator {
         jobs.add(definition);
         submitDefinition(definition);
         return definition.requestId();
+    }
+
+    private long getWallClockMillis() {
+        return region.listNodes().getFirst().getProcess().loop().getWallClockMillis();
     }
 
     List<Job> listJobs() {

@@ -91,7 +91,8 @@ final class PlannedResyncTest {
                 null,
                 false,
                 new PlannedCustody(SOUTH, NORTH, "plan:takeover"),
-                null);
+                null,
+                0);
         return pair.south.awaitReply(GROUP_NAME, request).result();
     }
 

@@ -145,6 +145,7 @@ final class ReleasedBackupFiguresTest {
                 false,
                 List.of(),
                 null,
+                null,
                 null);
         sender.send(primaryName, new MirrorMessage.CustodyAnswer(groupId, 0, report));
         pair.scheduler.runFor(COMMIT_DURATION);

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group's request table has 256 entries. */
 final class RequestTableTurnoverTest {
@@ -25,10 +24,6 @@ final class RequestTableTurnoverTest {
     private final PairFixture pair = new PairFixture();
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "the job logs nothing before its wait for the servers, and the group has dropped the request's entry",
-            withExceptions = AssertionError.class)
     void takeoverThatHasActedIsDoneAfterControllerCrash() {
         Map<String, SimulatedHost> hosts = SimulatedHost.installHosts(pair.south, GROUP_NAME);
         SimulatedHost.installHosts(pair.north, GROUP_NAME);

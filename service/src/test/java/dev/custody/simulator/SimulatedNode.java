@@ -122,7 +122,7 @@ final class SimulatedNode {
                 store,
                 shard.getClient(),
                 new Gateway(getName(), loop, shard.getClient(), context.catalog(), shard.getLocalClients()),
-                new JobController(region.getJobStore(), shard.getClient(), loop),
+                new JobController(region.getJobStore(), shard.getClient(), loop, region::getPair),
                 region);
     }
 

@@ -77,6 +77,10 @@ final class SimulatedRegion {
         return pair.localRegion();
     }
 
+    RegionPair getPair() {
+        return pair;
+    }
+
     NetworkFabric getNetwork() {
         return network;
     }

@@ -17,16 +17,12 @@ import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group's custody changes again before a resync has ended. */
 final class TakeoverDuringResyncTest {
     private final PairFixture pair = new PairFixture();
 
     @Test
-    @ExpectedToFail(
-            value = "a submission during a cut records no peer epoch, so the peer's first answer counts as confirmed",
-            withExceptions = AssertionError.class)
     void retriedResyncDoesNotYieldToLaterTakeover() {
         pair.cutLink();
         pair.runJob(pair.south, JobAction.TAKEOVER);
@@ -44,10 +40,6 @@ final class TakeoverDuringResyncTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "the release needs a cleared flag while the peer is at the fork, and the first delta ends both states",
-            withExceptions = AssertionError.class)
     void loserCanUseNameAfterSecondTakeoverOfDeletedSurvivor() {
         GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
         pair.link.setDropFilter(DeltaChunk.class::isInstance);

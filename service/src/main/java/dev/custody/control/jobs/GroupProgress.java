@@ -3,6 +3,7 @@ package dev.custody.control.jobs;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
 import dev.custody.model.ServerStopText;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one group in a job. The transitions are QUEUED to RUNNING to a result, QUEUED to CANCELLED, and from a
@@ -10,8 +11,21 @@ import dev.custody.model.ServerStopText;
  *
  * @param generation like {@code term}, recorded by the dispatch of the current attempt
  * @param result its {@code peerTakeoverId} is the first one that any attempt saw
+ * @param requestRecordCount that of the running attempt's dispatch, if it has one
+ * @param effect the result with which the running attempt has acted, if that is logged
  */
-public record GroupProgress(int attempt, int generation, long term, boolean cancelRequested, CommandResult result) {
+public record GroupProgress(
+        int attempt,
+        int generation,
+        long term,
+        boolean cancelRequested,
+        CommandResult result,
+        @Nullable Long requestRecordCount,
+        @Nullable CommandResult effect) {
+    public GroupProgress(int attempt, int generation, long term, boolean cancelRequested, CommandResult result) {
+        this(attempt, generation, term, cancelRequested, result, null, null);
+    }
+
     static GroupProgress createInitial(JobDefinition.Group group) {
         Long epoch = group.epoch();
         CommandResult result = epoch == null
@@ -46,9 +60,21 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
                 : answer;
     }
 
-    GroupProgress applyDispatch(int controllerGeneration, long groupTerm) {
+    GroupProgress applyDispatch(int controllerGeneration, JobEvent.Dispatch dispatch) {
         checkOutcome(Outcome.QUEUED);
-        return new GroupProgress(attempt, controllerGeneration, groupTerm, false, replaceOutcome(Outcome.RUNNING, ""));
+        return new GroupProgress(
+                attempt,
+                controllerGeneration,
+                dispatch.term(),
+                false,
+                replaceOutcome(Outcome.RUNNING, ""),
+                dispatch.requestRecordCount(),
+                null);
+    }
+
+    GroupProgress applyEffect(CommandResult newEffect) {
+        checkOutcome(Outcome.RUNNING);
+        return new GroupProgress(attempt, generation, term, cancelRequested, result, requestRecordCount, newEffect);
     }
 
     GroupProgress applyCompletion(CommandResult answer) {
@@ -77,7 +103,7 @@ public record GroupProgress(int attempt, int generation, long term, boolean canc
                                 Outcome.CANCELLED,
                                 "cancelled while queued; "
                                         + (attempt == 1 ? "nothing was changed" : ServerStopText.ABORTED_EFFECT)));
-            case RUNNING -> new GroupProgress(attempt, generation, term, true, result);
+            case RUNNING -> new GroupProgress(attempt, generation, term, true, result, requestRecordCount, effect);
             default ->
                 endsRetries && isRetryable()
                         ? new GroupProgress(attempt, generation, term, false, cancelRetry(result))

@@ -1,6 +1,7 @@
 package dev.custody.control.jobs;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -154,7 +155,8 @@ public record Job(
                         peerTakeoverId,
                         action == JobAction.RESEED,
                         submitted.planned(),
-                        submitted.peerEpoch());
+                        submitted.peerEpoch(),
+                        definition.submitTimeMillis());
             default ->
                 new GroupRequest.Change(
                         current, action, resolveTarget(groupIndex), force, submitted.confirmedMessage());
@@ -188,10 +190,17 @@ public record Job(
                 groups.get(groupIndex).attempt(),
                 term,
                 requireNonNull(submitted.epoch()),
-                submitted.requestRecordCount(),
+                getRequestRecordCount(groupIndex),
                 retryOperators.getOrDefault(groups.get(groupIndex).attempt(), definition.operator()),
                 dryRun,
                 submitted.jobDependencies());
+    }
+
+    /** A row is dispatched only while no earlier attempt has acted or still can, so the group need not remember those. */
+    private long getRequestRecordCount(int groupIndex) {
+        return requireNonNullElse(
+                groups.get(groupIndex).requestRecordCount(),
+                definition.groups().get(groupIndex).requestRecordCount());
     }
 
     public GroupRequest.PrioritizeResync createPriorityRequest(int groupIndex) {
@@ -212,7 +221,7 @@ public record Job(
                 formatRowRequestId(groupIndex),
                 definition.parameters().action(),
                 groups.get(groupIndex).attempt(),
-                definition.groups().get(groupIndex).requestRecordCount(),
+                getRequestRecordCount(groupIndex),
                 definition.parameters().target(),
                 retryOperators.getOrDefault(groups.get(groupIndex).attempt(), definition.operator()),
                 groups.get(groupIndex).cancelRequested());
@@ -222,7 +231,10 @@ public record Job(
             JobEvent.Progress progress, List<GroupProgress> groups, Map<Integer, Reprotection> unprotected) {
         for (JobEvent.Dispatch dispatch : progress.dispatches()) {
             int groupIndex = dispatch.groupIndex();
-            groups.set(groupIndex, groups.get(groupIndex).applyDispatch(progress.generation(), dispatch.term()));
+            groups.set(groupIndex, groups.get(groupIndex).applyDispatch(progress.generation(), dispatch));
+        }
+        for (JobEvent.Completion effect : requireNonNullElse(progress.effects(), List.<JobEvent.Completion>of())) {
+            groups.set(effect.groupIndex(), groups.get(effect.groupIndex()).applyEffect(effect.result()));
         }
         for (JobEvent.Completion completion : progress.completions()) {
             int groupIndex = completion.groupIndex();

@@ -3,12 +3,14 @@ package dev.custody.control.jobs;
 import dev.custody.control.ControllerListener;
 import dev.custody.control.RegionException;
 import dev.custody.group.rpc.GroupClient;
+import dev.custody.model.RegionPair;
 import dev.custody.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,9 +25,12 @@ public final class JobController implements ControllerListener {
     private final JobStore store;
     private final GroupClient groupClient;
     private final EventLoop loop;
+    private final Supplier<@Nullable RegionPair> findRegionPair;
     private @Nullable Session session;
 
-    public JobController(JobStore store, GroupClient groupClient, EventLoop loop) {
+    public JobController(
+            JobStore store, GroupClient groupClient, EventLoop loop, Supplier<@Nullable RegionPair> findRegionPair) {
+        this.findRegionPair = findRegionPair;
         this.store = store;
         this.groupClient = groupClient;
         this.loop = loop;
@@ -99,6 +104,12 @@ public final class JobController implements ControllerListener {
         }
 
         /** A deposed node that was paused can claim a generation after the real controller, which then claims again. */
+        @Override
+        public boolean hasFeatureLevel(int level) {
+            RegionPair pair = findRegionPair.get();
+            return pair != null && pair.featureLevel() >= level;
+        }
+
         @Override
         public void handleFencing() {
             LOG.info("job generation={} is fenced", generation);

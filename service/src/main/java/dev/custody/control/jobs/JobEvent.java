@@ -9,13 +9,22 @@ import org.jspecify.annotations.Nullable;
 /** One entry of a job's append-only log. A {@code groupIndex} refers to {@link JobDefinition#groups}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface JobEvent {
-    /** Written by the controller of {@code generation}, before it sends any command of {@code dispatches}. */
+    /**
+     * Written by the controller of {@code generation}, before it sends any command of {@code dispatches}.
+     *
+     * @param effects the results of commands that have acted, and still wait for their servers; null below feature level 2
+     */
     @Stored("Progress")
     record Progress(
             @Stored("generation") int generation,
             @Stored("dispatches") List<Dispatch> dispatches,
-            @Stored("completions") List<Completion> completions)
-            implements JobEvent {}
+            @Stored("completions") List<Completion> completions,
+            @Stored("effects") @Nullable List<Completion> effects)
+            implements JobEvent {
+        public Progress(int generation, List<Dispatch> dispatches, List<Completion> completions) {
+            this(generation, dispatches, completions, null);
+        }
+    }
 
     /**
      * Queues the retryable groups again, as attempt number {@code attempt}.
@@ -58,9 +67,15 @@ public sealed interface JobEvent {
             @Stored("supersededIndexes") List<Integer> supersededIndexes)
             implements JobEvent {}
 
+    /** {@code requestRecordCount} is that of the status that gave {@code term}, and null below feature level 2. */
     record Dispatch(
             @Stored("groupIndex") int groupIndex,
-            @Stored("term") long term) {}
+            @Stored("term") long term,
+            @Stored("requestRecordCount") @Nullable Long requestRecordCount) {
+        public Dispatch(int groupIndex, long term) {
+            this(groupIndex, term, null);
+        }
+    }
 
     /** {@code awaitsProtection} is true if an {@link EndReprotection} is to follow for the group. */
     record Completion(

@@ -6,6 +6,7 @@ import dev.custody.group.rpc.GroupClient;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CommandResult;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.JobAction;
 import dev.custody.model.NameLists;
 import dev.custody.model.Names;
@@ -15,6 +16,7 @@ import dev.custody.runtime.EventLoop;
 import dev.custody.runtime.Failpoint;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +42,9 @@ final class JobRunner {
 
     /** For jobs that stop no servers. Each window waits for a round trip and several syncs (journal/fleet.md). */
     static final int LARGE_WINDOW_SIZE = 4_096;
+
+    /** A job has a row for each selected backup. Those in flight must all fit into their group's request table. */
+    private static final int MAX_TASK_COUNT_PER_GROUP = 32;
 
     /** A queued group that has not given its term by then leaves the window, so that unavailable groups cannot fill it. */
     private static final long QUEUED_SLOT_MILLIS = 2_000;
@@ -70,6 +75,8 @@ final class JobRunner {
         /** Runs {@code operation} in the background, then one callback on the loop, unless the owner has stopped. */
         <T> void callStore(Function<JobStore, T> operation, Consumer<T> onSuccess, Runnable onFailure);
 
+        boolean hasFeatureLevel(int level);
+
         void handleFencing();
 
         void removeRunner(String requestId);
@@ -96,6 +103,11 @@ final class JobRunner {
         Phase phase = Phase.IDLE;
         boolean commandSent;
         long term;
+        long requestRecordCount;
+
+        /** The command's result, while its servers are awaited. */
+        @Nullable
+        CommandResult effect;
 
         @Nullable
         CommandResult answer;
@@ -175,7 +187,7 @@ final class JobRunner {
 
     private @Nullable JobEvent collectEvent(Job knownJob) {
         JobEvent.Progress progress = collectProgress(knownJob);
-        return progress.dispatches().isEmpty() && progress.completions().isEmpty()
+        return progress.dispatches().isEmpty() && progress.completions().isEmpty() && progress.effects() == null
                 ? poller.collectAnswers(knownJob)
                 : progress;
     }
@@ -184,11 +196,14 @@ final class JobRunner {
         JobAction action = knownJob.definition().parameters().action();
         List<JobEvent.Dispatch> dispatches = new ArrayList<>();
         List<JobEvent.Completion> completions = new ArrayList<>();
+        List<JobEvent.Completion> effects = new ArrayList<>();
+        boolean hasSecondLevel = owner.hasFeatureLevel(FeatureLevels.SECOND);
         int messageLength = 0;
         for (Map.Entry<Integer, Task> entry : tasks.entrySet()) {
             Task task = entry.getValue();
             if (task.phase == Phase.TERM_KNOWN && dispatches.size() < MAX_BATCH_SIZE) {
-                dispatches.add(new JobEvent.Dispatch(entry.getKey(), task.term));
+                dispatches.add(new JobEvent.Dispatch(
+                        entry.getKey(), task.term, hasSecondLevel ? task.requestRecordCount : null));
             } else if (task.answer != null
                     && completions.size() < MAX_BATCH_SIZE
                     && messageLength < MAX_BATCH_MESSAGE_LENGTH) {
@@ -198,9 +213,22 @@ final class JobRunner {
                         knownJob.groups().get(entry.getKey()).resolveAnswer(task.answer),
                         awaitsProtection));
                 messageLength += task.answer.message().length();
+            } else if (task.effect != null
+                    && hasUnloggedEffect(knownJob, entry.getKey())
+                    && effects.size() < MAX_BATCH_SIZE
+                    && messageLength < MAX_BATCH_MESSAGE_LENGTH) {
+                effects.add(new JobEvent.Completion(entry.getKey(), task.effect, false));
+                messageLength += task.effect.message().length();
             }
         }
-        return new JobEvent.Progress(generation, dispatches, completions);
+        return new JobEvent.Progress(generation, dispatches, completions, effects.isEmpty() ? null : effects);
+    }
+
+    /** Servers can take longer to start than the group remembers the request, and a new controller would then have no result. */
+    private boolean hasUnloggedEffect(Job knownJob, int groupIndex) {
+        return requireNonNull(tasks.get(groupIndex)).effect != null
+                && knownJob.groups().get(groupIndex).effect() == null
+                && owner.hasFeatureLevel(FeatureLevels.SECOND);
     }
 
     private void reconcile(Job storedJob) {
@@ -218,7 +246,8 @@ final class JobRunner {
         advanceGroups(storedJob);
         poller.pollIfDue(storedJob);
         syncing = false;
-        if (tasks.values().stream().anyMatch(task -> task.phase == Phase.TERM_KNOWN || task.phase == Phase.ANSWERED)) {
+        if (tasks.values().stream().anyMatch(task -> task.phase == Phase.TERM_KNOWN || task.phase == Phase.ANSWERED)
+                || tasks.keySet().stream().anyMatch(groupIndex -> hasUnloggedEffect(storedJob, groupIndex))) {
             requestSync();
         }
     }
@@ -235,6 +264,9 @@ final class JobRunner {
     private void advanceGroups(Job storedJob) {
         long nowMillis = loop.getMonotonicMillis();
         long freeSlotCount = countFreeSlots(storedJob, nowMillis);
+        Map<String, Integer> taskCountsByName = new HashMap<>();
+        tasks.keySet()
+                .forEach(groupIndex -> taskCountsByName.merge(storedJob.getGroupName(groupIndex), 1, Integer::sum));
         for (int groupIndex = 0; groupIndex < storedJob.groups().size(); groupIndex++) {
             GroupProgress group = storedJob.groups().get(groupIndex);
             if (group.isFinished()) {
@@ -245,6 +277,12 @@ final class JobRunner {
                 if (group.getOutcome() == Outcome.QUEUED
                         && (freeSlotCount <= 0 || awaitsDependant(storedJob, groupIndex, nowMillis))) {
                     tasks.remove(groupIndex);
+                    continue;
+                }
+                if (task == null
+                        && taskCountsByName.merge(storedJob.getGroupName(groupIndex), 1, Integer::sum)
+                                > MAX_TASK_COUNT_PER_GROUP
+                        && group.getOutcome() == Outcome.QUEUED) {
                     continue;
                 }
                 task = assignSlot(groupIndex, group, nowMillis);
@@ -349,11 +387,14 @@ final class JobRunner {
             if (task.phase == Phase.IDLE) {
                 callGroup(groupName, task, Phase.READING_TERM, storedJob.createTermQuery(groupIndex), status -> {
                     task.term = status.term();
+                    task.requestRecordCount = status.requestRecordCount();
                     task.phase = loop.getMonotonicMillis() - task.startMillis < QUEUED_SLOT_MILLIS
                             ? Phase.TERM_KNOWN
                             : Phase.TERM_LATE;
                 });
             }
+        } else if (group.effect() != null) {
+            awaitServers(storedJob, groupIndex, task, group.effect());
         } else if (group.generation() < generation
                 || group.cancelRequested()
                 || (task.commandSent ? task.phase == Phase.IDLE : hasInterruptedDependant(storedJob, groupIndex))) {
@@ -376,15 +417,20 @@ final class JobRunner {
 
     private void handleReply(Job storedJob, int groupIndex, Task task, GroupReply.Command reply) {
         if (reply.awaitsServers()) {
-            callGroup(
-                    storedJob.getGroupName(groupIndex),
-                    task,
-                    Phase.AWAITING_SERVERS,
-                    storedJob.createServerWait(groupIndex, reply.result()),
-                    finalReply -> recordAnswer(groupIndex, task, finalReply.result()));
+            awaitServers(storedJob, groupIndex, task, reply.result());
         } else {
             recordAnswer(groupIndex, task, reply.result());
         }
+    }
+
+    private void awaitServers(Job storedJob, int groupIndex, Task task, CommandResult effect) {
+        task.effect = effect.withMessage(abbreviateMessage(effect.message()));
+        callGroup(
+                storedJob.getGroupName(groupIndex),
+                task,
+                Phase.AWAITING_SERVERS,
+                storedJob.createServerWait(groupIndex, effect),
+                reply -> recordAnswer(groupIndex, task, reply.result()));
     }
 
     @SuppressWarnings("ReferenceEquality") // A reply counts only if its call is still the task's current one.
@@ -411,10 +457,12 @@ final class JobRunner {
                 loop);
     }
 
+    private static String abbreviateMessage(String message) {
+        return message.length() <= MAX_MESSAGE_LENGTH ? message : message.substring(0, MAX_MESSAGE_LENGTH) + "...";
+    }
+
     private void recordAnswer(int groupIndex, Task task, CommandResult result) {
-        String message = result.message().length() <= MAX_MESSAGE_LENGTH
-                ? result.message()
-                : result.message().substring(0, MAX_MESSAGE_LENGTH) + "...";
+        String message = abbreviateMessage(result.message());
         task.answer = result.withMessage(
                 result.outcome() == Outcome.DONE
                         ? message + describeUnstoppedDependants(requireNonNull(job), groupIndex)

@@ -4,6 +4,7 @@ import dev.custody.custody.Refusal;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;
+import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.GroupAction;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.StateLimits;
@@ -14,7 +15,10 @@ import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.BackupQuestion;
 import dev.custody.mirror.BackupReply;
 import dev.custody.mirror.CopyCapacity;
+import dev.custody.mirror.DeletionNotice;
 import dev.custody.model.Backup;
+import dev.custody.model.FeatureLevels;
+import dev.custody.model.JobAction;
 import dev.custody.model.Names;
 import dev.custody.model.NodeId;
 import dev.custody.model.PointSchedule;
@@ -59,7 +63,7 @@ public final class BackupDeletions {
                     if (requiresPeerCopy) {
                         deletions.deleteIfPeerKeepsCopy(run, backupId);
                     } else {
-                        deletions.logDeletion(run, backupId, "");
+                        deletions.logDeletion(run, backupId, "", null);
                     }
                 }
             });
@@ -71,8 +75,7 @@ public final class BackupDeletions {
      * recover from it. The sender answers a query only after logging the report that the query carries.
      */
     private void runUnlessPeerReliesOnBackup(AttemptRun run, String backupId, Runnable deletion) {
-        StoredBackup recoveryBackup = context.getProposed().findRecoveryBackup();
-        if (recoveryBackup == null || !recoveryBackup.label().id().equals(backupId)) {
+        if (!isRecoveryBackup(backupId)) {
             deletion.run();
             return;
         }
@@ -115,6 +118,47 @@ public final class BackupDeletions {
         return objection == null
                 ? new BackupReply.Vote(null, "")
                 : new BackupReply.Vote(objection.reason(), objection.message());
+    }
+
+    /** A backup from which a takeover would recover stays until that has ended, and so does its notice. */
+    BackupReply completeDeletions(BackupQuestion.CompleteDeletions question) {
+        List<DeletionNotice> notices = question.notices().stream()
+                .filter(notice -> !isRecoveryBackup(notice.backupId()))
+                .toList();
+        notices.forEach(this::completeDeletion);
+        return new BackupReply.DeletionsCompleted(
+                notices.stream().map(DeletionNotice::backupId).toList());
+    }
+
+    private void completeDeletion(DeletionNotice notice) {
+        String backupId = notice.backupId();
+        StoredBackup backup = context.getProposed().findBackup(backupId);
+        if (backup == null || backup.awaitsDeletion() || checkLocalCopy(backupId) != null) {
+            return;
+        }
+        cancelCopies(backupId);
+        String message = "%s, like the copy in %s"
+                .formatted(describeDeletion(backupId), context.getRegions().peerRegion());
+        RequestTable.Entry entry = context.createEntry(
+                notice.jobRequestId() + "/" + backupId,
+                JobAction.DELETE_BACKUP,
+                1,
+                notice.operator(),
+                CommandResults.createDone(message, context.getProposedEpoch()));
+        context.propose(new GroupCommand.DeleteBackup(entry, backupId, null));
+    }
+
+    /** Ends a row whose backup the peer's notice has deleted first, and returns whether it did. */
+    public boolean finishIfDeleted(AttemptRun run, String backupId) {
+        if (context.getProposed().findBackup(backupId) != null
+                || !context.getProposed().getRequests().hasDeletedBackup(parseJobId(run))) {
+            return false;
+        }
+        if (!run.answerIfClosed()) {
+            run.closeAttempt(CommandResults.createDone(
+                    "backup %s had already been deleted".formatted(backupId), run.getEpoch()));
+        }
+        return true;
     }
 
     BackupReply describeCopy(String backupId) {
@@ -168,7 +212,9 @@ public final class BackupDeletions {
                     ? silence
                     : vote.objection() == null ? null : new Refusal(vote.objection(), vote.message());
             if (isAllowedInBothRegions(run, backupId) && !refuseInBothRegions(run, backupId, objection)) {
-                logDeletion(run, backupId, "");
+                var notice = new DeletionNotice(
+                        backupId, parseJobId(run), run.attempt().operator());
+                logDeletion(run, backupId, "", context.hasFeatureLevel(FeatureLevels.SECOND) ? notice : null);
             }
         });
     }
@@ -180,7 +226,8 @@ public final class BackupDeletions {
                 logDeletion(
                         run,
                         backupId,
-                        "; %s keeps its copy".formatted(context.getRegions().peerRegion()));
+                        "; %s keeps its copy".formatted(context.getRegions().peerRegion()),
+                        null);
             }
         });
     }
@@ -213,7 +260,8 @@ public final class BackupDeletions {
     }
 
     private boolean isAllowedInBothRegions(AttemptRun run, String backupId) {
-        return !run.answerIfClosed()
+        return !finishIfDeleted(run, backupId)
+                && !run.answerIfClosed()
                 && !refuseInBothRegions(run, backupId, findObjection(backupId, parseJobId(run)))
                 && !run.refuseIfPresent(mirror.getCopyQueue().checkNoCopyInProgress(backupId, mirror.findPeerReport()));
     }
@@ -259,17 +307,31 @@ public final class BackupDeletions {
         return backup == null ? rules.checkBackupExists(backupId) : rules.checkBackupDeletion(backup);
     }
 
-    private void logDeletion(AttemptRun run, String backupId, String messageSuffix) {
-        if (!run.attempt().dryRun() && !isScheduledPoint(backupId)) {
-            mirror.getCopyQueue().cancelCopies(backupId);
+    private void logDeletion(AttemptRun run, String backupId, String messageSuffix, @Nullable DeletionNotice notice) {
+        if (!run.attempt().dryRun()) {
+            cancelCopies(backupId);
         }
         run.finishAsDone(
-                (isScheduledPoint(backupId)
-                                ? "scheduled point %s will be deleted in %d hours, unless it is held then"
-                                        .formatted(backupId, PointSchedule.REMOVAL_DELAY.toHours())
-                                : RequestTable.formatBackupDeletion(backupId))
-                        + messageSuffix,
-                entry -> new GroupCommand.DeleteBackup(entry, backupId));
+                describeDeletion(backupId) + messageSuffix,
+                entry -> new GroupCommand.DeleteBackup(entry, backupId, notice));
+    }
+
+    private void cancelCopies(String backupId) {
+        if (!isScheduledPoint(backupId)) {
+            mirror.getCopyQueue().cancelCopies(backupId);
+        }
+    }
+
+    private String describeDeletion(String backupId) {
+        return isScheduledPoint(backupId)
+                ? "scheduled point %s will be deleted in %d hours, unless it is held then"
+                        .formatted(backupId, PointSchedule.REMOVAL_DELAY.toHours())
+                : RequestTable.formatBackupDeletion(backupId);
+    }
+
+    private boolean isRecoveryBackup(String backupId) {
+        StoredBackup recoveryBackup = context.getProposed().findRecoveryBackup();
+        return recoveryBackup != null && recoveryBackup.label().id().equals(backupId);
     }
 
     /** Such a point outlasts its deletion, which therefore hinders no hold, restore or copy. */

@@ -16,6 +16,7 @@ public final class GroupBackups {
     private final GroupMirror mirror;
     private final BackupHolds holds;
     private final BackupDeletions deletions;
+    private final DeletionNotices notices;
     private final BackupExpiry expiry;
     private final BackupClaims claims;
     private final PointCreation creation;
@@ -27,6 +28,7 @@ public final class GroupBackups {
         this.mirror = mirror;
         holds = new BackupHolds(context, mirror);
         deletions = new BackupDeletions(context, mirror);
+        notices = new DeletionNotices(context, mirror);
         expiry = new BackupExpiry(context, mirror);
         claims = new BackupClaims(context, expiry);
         creation = new PointCreation(context, mirror, servers, lag);
@@ -63,6 +65,7 @@ public final class GroupBackups {
             case BackupQuestion.AdoptPoint adoption -> mirror.getReceiver().adoptPoint(adoption);
             case BackupQuestion.MergeHolds merge -> holds.mergeRecords(merge);
             case BackupQuestion.VoteOnDeletion vote -> deletions.voteOnDeletion(vote);
+            case BackupQuestion.CompleteDeletions completion -> deletions.completeDeletions(completion);
             case BackupQuestion.DescribeCopy(String backupId) -> deletions.describeCopy(backupId);
         };
     }
@@ -70,6 +73,7 @@ public final class GroupBackups {
     public void advance(long nowMillis) {
         holds.advance();
         deletions.removeExpiredVotes(nowMillis);
+        notices.sendDueNotices();
         creation.advance();
         expiry.advance();
         thinning.advance();

@@ -35,6 +35,7 @@ import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.runtime.Failpoint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link GroupAction} of each request from its stored parameters, runs it, and answers from the request table. */
 public final class GroupActions {
+    private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration AUDIT_POLL_INTERVAL = Duration.ofMillis(100);
+
     private record WaitingCaller(String requestId, Consumer<GroupReply> respond) {}
 
     private record MirrorAction(boolean paused) implements GroupAction {
@@ -134,6 +138,26 @@ public final class GroupActions {
     }
 
     public void runChange(GroupRequest.Change request, Consumer<GroupReply> respond) {
+        runChangeAfterAudit(request, respond, context.getLoop().getMonotonicMillis() + AUDIT_TIMEOUT.toMillis());
+    }
+
+    /** A bulk job's rows are faster than the audit trail, so they wait for it instead of reaching its limit. */
+    private void runChangeAfterAudit(GroupRequest.Change request, Consumer<GroupReply> respond, long deadlineMillis) {
+        if (context.isStopped()) {
+            return;
+        }
+        if (Names.isRowRequestId(request.attempt().requestId())
+                && !request.attempt().dryRun()
+                && new StateLimits(context).isAuditTrailBehind(request.action())
+                && context.getLoop().getMonotonicMillis() < deadlineMillis) {
+            context.getLoop()
+                    .schedule(AUDIT_POLL_INTERVAL, () -> runChangeAfterAudit(request, respond, deadlineMillis));
+        } else {
+            runChangeNow(request, respond);
+        }
+    }
+
+    private void runChangeNow(GroupRequest.Change request, Consumer<GroupReply> respond) {
         AttemptRun run = createRun(request.attempt(), request.action(), respond);
         JobTarget target = request.target();
         var confirmation = new RestoreConfirmation(request.confirmedMessage(), target.at() != null);
@@ -155,6 +179,11 @@ public final class GroupActions {
 
     void runChange(AttemptRun run, JobTarget target, boolean force, RestoreConfirmation confirmation) {
         String sourceId = target.backupId();
+        if (run.action() == JobAction.DELETE_BACKUP
+                && target.allCopies()
+                && backups.getDeletions().finishIfDeleted(run, getBackupId(target))) {
+            return;
+        }
         if (target.backupInPeer() && context.getProposed().findBackupOrFork(requireNonNull(sourceId)) == null) {
             run.runAction(new PeerSteps.RestoreAfterCopyAction(
                     context,

@@ -77,6 +77,7 @@ final class ReleaseCompletion {
     private List<RequestTable.Entry> runningEntries = List.of();
     private long listedRecordCount = -1;
     private long blockedSinceMillis;
+    private boolean hasSurvivedAsDeletion;
 
     ReleaseCompletion(PrimaryContext context, GroupMirror mirror) {
         this.context = context;
@@ -109,9 +110,14 @@ final class ReleaseCompletion {
     private void releaseKeptDeletion() {
         GroupState state = context.getProposed();
         RegionCustody custody = state.getCustody();
+        // After a further takeover, the flag clears only with the first delta, which takes the peer off the fork.
+        hasSurvivedAsDeletion = state.isDeleted()
+                && custody.current().isActive()
+                && (hasSurvivedAsDeletion
+                        || (custody.peer() != null && custody.peer().atFork()));
         if (state.isDeleted()
                 && custody.peer() != null
-                && (custody.peer().atFork() || custody.equals(initialCustody))
+                && (hasSurvivedAsDeletion || custody.equals(initialCustody))
                 && custody.current().isActive()
                 && !custody.splitBrainRisk()
                 && custody.demotion() == null) {

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out resyncs and reseeds. {@link CustodyRules} decides whether they are allowed. */
 final class StandDowns {
+    /** A report that takes longer makes the peer's takeover seem later, which can only refuse a resync. */
+    private static final long MAX_REPORT_DELAY_MILLIS = 1_000;
+
     /** {@code newestBranchId} is that of the peer branch when the peer was asked. */
     private record PeerCheck(
             @Nullable UUID newestBranchId,
@@ -71,6 +74,9 @@ final class StandDowns {
     final class StandDownAction implements GroupAction {
         private final GroupRequest.StandDown request;
 
+        /** The earliest time, by this node's clock, at which the peer is assumed to have made its latest report. */
+        private long reportTimeMillis;
+
         StandDownAction(GroupRequest.StandDown request) {
             this.request = request;
         }
@@ -96,7 +102,12 @@ final class StandDowns {
         private void checkPeer(AttemptRun run, @Nullable UUID countedForkId, @Nullable Long grantedBytes) {
             branchBudget.recordStandDown();
             var check = new PeerCheck(context.getProposed().getBranch().findNewestId(), countedForkId, grantedBytes);
-            mirror.awaitFreshReport(countedForkId, report -> handlePeerReport(run, report, check));
+            long queryMillis = context.getLoop().getWallClockMillis();
+            mirror.awaitFreshReport(countedForkId, report -> {
+                reportTimeMillis =
+                        Math.max(queryMillis, context.getLoop().getWallClockMillis() - MAX_REPORT_DELAY_MILLIS);
+                handlePeerReport(run, report, check);
+            });
         }
 
         /** An answer that a snapshot of the branch has overtaken cannot list it, so the query is repeated. */
@@ -132,6 +143,10 @@ final class StandDowns {
             }
             UUID peerTakeoverId = peer.custody().takeoverId();
             if (run.refuseIfPresent(rules.checkPeerEpoch(peer, request.expectedPeerEpoch()), peerTakeoverId)) {
+                return;
+            }
+            if (plan == null && isActiveSinceSubmission(report)) {
+                run.refuseIfPresent(rules.refuseLaterTakeover(peer), peerTakeoverId);
                 return;
             }
             UUID forkSnapshotId = request.reseed()
@@ -187,6 +202,18 @@ final class StandDowns {
             run.finish(
                     result,
                     entry -> new GroupCommand.BeginStandDown(entry, demotion, size.deltaBytes(), size.adoptsBranch()));
+        }
+
+        /** A job that was submitted during a cut has recorded no custody of the peer. Each age comes from one region's clocks. */
+        private boolean isActiveSinceSubmission(PeerReport report) {
+            Long custodyAgeMillis = report.custodyAgeMillis();
+            return request.expectedPeerEpoch() == null
+                    && request.expectedPeerTakeoverId() == null
+                    && request.submitTimeMillis() != 0
+                    && report.record().custody().isActive()
+                    && report.record().custody().epoch() > request.attempt().expectedEpoch()
+                    && custodyAgeMillis != null
+                    && reportTimeMillis - custodyAgeMillis > request.submitTimeMillis();
         }
 
         private @Nullable PlanRules findPlanRules() {

@@ -58,6 +58,7 @@ public final class GroupMirror {
     private final LocalReport localReport;
     private final WriteTimes writeTimes;
     private final PeerChannel channel;
+    private final PeerQuestionQueue questions;
     private final DeltaSender sender;
     private final QueryResponder responder;
     private final DeltaReceiver receiver;
@@ -118,6 +119,7 @@ public final class GroupMirror {
         this.startMillis = context.getLoop().getMonotonicMillis();
         this.isDrill = Names.isDrillName(context.getGroupName());
         this.contact = new PeerContact(context, channel, outages);
+        this.questions = new PeerQuestionQueue(channel);
         this.linkHandover = new LinkHandover(context, channel, contact, link, paths);
         this.forkCheck = new ForkCheck(context, channel);
         this.completeness = new StandbyCompleteness(context);
@@ -296,7 +298,7 @@ public final class GroupMirror {
 
     /** Calls back with null if the peer does not answer within {@link #PEER_CHECK_TIMEOUT}. */
     public <R extends BackupReply> void askPeer(BackupQuestion<R> question, Consumer<@Nullable R> callback) {
-        linkHandover.runUnlessHandedOver(() -> channel.askPeer(PEER_CHECK_TIMEOUT, question, callback));
+        linkHandover.runUnlessHandedOver(() -> questions.askPeer(question, callback));
     }
 
     public void readFreshReport(Duration timeout, Consumer<@Nullable PeerReport> callback) {

@@ -8,6 +8,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.CopyOffer;
@@ -128,7 +129,14 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                         ? state.getRequests()
                                 .findAbortedFailover(context.getLoop().getWallClockMillis())
                         : null,
-                includesHosts ? context.getLoop().getWallClockMillis() : null);
+                includesHosts ? context.getLoop().getWallClockMillis() : null,
+                includesHosts ? measureCustodyAgeMillis(state) : null);
+    }
+
+    private @Nullable Long measureCustodyAgeMillis(GroupState state) {
+        RequestTable.Entry entry =
+                state.getRequests().findEntry(state.getCustody().current().requestId());
+        return entry == null ? null : context.getLoop().getWallClockMillis() - entry.timeMillis();
     }
 
     private boolean isTakeoverPending() {

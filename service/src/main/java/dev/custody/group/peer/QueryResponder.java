@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers the peer's custody queries with a report of committed state. */
 final class QueryResponder {
     /** A group that cannot commit answers nothing. The peer resends a query that is dropped above this limit. */
-    private static final int MAX_UNANSWERED_QUERY_COUNT = 16;
+    static final int MAX_UNANSWERED_QUERY_COUNT = 16;
 
     private final PrimaryContext context;
     private final Network link;

@@ -156,6 +156,12 @@ public record StateLimits(PrimaryContext context) {
                 || (pinnedIds.size() < MAX_PIN_COUNT && checkGroupBytes(0, MAX_STATE_BYTES) == null);
     }
 
+    /** Returns whether half the limit of changes waits for the audit trail, and that limit applies to {@code action}. */
+    public boolean isAuditTrailBehind(JobAction action) {
+        return !action.hasTrait(JobAction.Trait.IGNORES_AUDIT_LIMIT)
+                && context.getProposed().getUnconfirmedChanges().size() >= MAX_UNCONFIRMED_CHANGE_COUNT / 2;
+    }
+
     /** Checks the limits of a change that are independent of backups and specs. */
     public @Nullable Refusal checkChange(JobAction action) {
         if (action.hasTrait(JobAction.Trait.IGNORES_AUDIT_LIMIT)) {

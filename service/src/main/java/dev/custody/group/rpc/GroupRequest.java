@@ -132,7 +132,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * @param number starts at 1, and rises when an interrupted or {@code peer_unreachable} group is retried
      * @param term the group's term when the attempt was dispatched; the attempt is aborted if a failover has followed
      * @param expectedEpoch the local epoch when the request was first submitted
-     * @param requestRecordCount that of the group's status at the same time
+     * @param requestRecordCount that of the group's status at the attempt's dispatch or, below feature level 2, at the submission
      * @param jobDependencies the groups in {@code start_after} that belong to the same job
      */
     record Attempt(
@@ -206,6 +206,7 @@ public sealed interface GroupRequest<R extends GroupReply> {
      * The losing side of a resync. Answers with a refusal, or with {@code DONE} after the seal.
      *
      * @param reseed uses the empty initial snapshot as the fork, and also applies to a standby
+     * @param submitTimeMillis the job's; 0 from a controller of release 0.4.0
      */
     @Wire(10)
     record StandDown(
@@ -213,10 +214,11 @@ public sealed interface GroupRequest<R extends GroupReply> {
             @Wire(2) @Nullable UUID expectedPeerTakeoverId,
             @Wire(3) boolean reseed,
             @Wire(4) @Nullable PlannedCustody planned,
-            @Wire(5) @Nullable Long expectedPeerEpoch)
+            @Wire(5) @Nullable Long expectedPeerEpoch,
+            @Wire(6) long submitTimeMillis)
             implements GroupRequest<GroupReply.Command> {
         public StandDown(Attempt attempt, @Nullable UUID expectedPeerTakeoverId, boolean reseed) {
-            this(attempt, expectedPeerTakeoverId, reseed, null, null);
+            this(attempt, expectedPeerTakeoverId, reseed, null, null, 0);
         }
     }
 

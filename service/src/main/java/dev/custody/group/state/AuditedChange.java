@@ -137,6 +137,7 @@ public record AuditedChange(
                     GroupCommand.ShareHold _,
                     GroupCommand.ConfirmHoldRecords _,
                     GroupCommand.SetDeletionVote _,
+                    GroupCommand.EndDeletionNotices _,
                     GroupCommand.AdvanceRetentionClock _,
                     GroupCommand.ExpirePoints _,
                     GroupCommand.QueuePointCopy _,

@@ -1,7 +1,9 @@
 package dev.custody.group.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
+import dev.custody.mirror.DeletionNotice;
 import dev.custody.mirror.Layout;
 import dev.custody.model.Backup;
 import dev.custody.model.HoldRecord;
@@ -78,6 +80,10 @@ public final class BackupTable {
 
     @Stored("deletionVotesByBackupId")
     private final Map<String, DeletionVote> deletionVotesByBackupId = new LinkedHashMap<>();
+
+    /** By backup ID, those that the peer has not answered. Null before the first. */
+    @Stored("deletionNotices")
+    private @Nullable Map<String, DeletionNotice> deletionNotices;
 
     /** The backups whose {@link HoldRecord} the peer may lack. */
     @Stored("unconfirmedHoldIds")
@@ -286,6 +292,10 @@ public final class BackupTable {
         }
     }
 
+    public Map<String, DeletionNotice> getDeletionNotices() {
+        return deletionNotices == null ? Map.of() : deletionNotices;
+    }
+
     public Map<String, DeletionVote> getDeletionVotes() {
         return deletionVotesByBackupId;
     }
@@ -425,8 +435,14 @@ public final class BackupTable {
                 thinning.backupIds().forEach(this::removeBackup);
                 clock.recordShortage(thinning.keptIds());
             }
-            case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId) -> {
+            case GroupCommand.EndDeletionNotices(List<String> backupIds) ->
+                backupIds.forEach(requireNonNull(deletionNotices)::remove);
+            case GroupCommand.DeleteBackup(RequestTable.Entry request, String backupId, DeletionNotice notice) -> {
                 requests.putEntry(request);
+                if (notice != null) {
+                    deletionNotices = requireNonNullElseGet(deletionNotices, LinkedHashMap::new);
+                    deletionNotices.put(backupId, notice);
+                }
                 StoredBackup backup = backups.get(backupId);
                 if (backup != null && backup.isScheduled()) {
                     backups.put(backupId, backup.withDelayedDeletion());

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.custody.custody.Demotion;
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.WitnessTerms;
+import dev.custody.mirror.DeletionNotice;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
@@ -488,11 +489,17 @@ public sealed interface GroupCommand {
             @Stored("holdRecord") HoldRecord holdRecord)
             implements BackupCommand {}
 
-    /** A scheduled point stays for {@link dev.custody.model.PointSchedule#REMOVAL_DELAY}. */
+    /** A scheduled point stays for {@link dev.custody.model.PointSchedule#REMOVAL_DELAY}. {@code notice} is for the peer, and null below feature level 2. */
     @Stored("DeleteBackup")
     record DeleteBackup(
             @Stored("request") RequestTable.Entry request,
-            @Stored("backupId") String backupId) implements BackupCommand {}
+            @Stored("backupId") String backupId,
+            @Stored("notice") @Nullable DeletionNotice notice)
+            implements BackupCommand {}
+
+    /** The peer has answered these notices. From feature level 2. */
+    @Stored("EndDeletionNotices")
+    record EndDeletionNotices(@Stored("backupIds") List<String> backupIds) implements BackupCommand {}
 
     /** The entry's blocks erase the disks that {@code spec} lacks. {@code audit} and {@code origins} are as in {@link Create}. */
     @Stored("ChangeSpec")

@@ -8,6 +8,7 @@ import dev.custody.model.AbortedFailover;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
 import dev.custody.model.JobAction;
+import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.Stored;
@@ -143,6 +144,14 @@ public final class RequestTable {
     /** Returns the start of a deletion's message. It is stored, and is the entry's only record of {@code backupId}. */
     public static String formatBackupDeletion(String backupId) {
         return "backup " + backupId + " is deleted";
+    }
+
+    /** Returns whether the job has deleted a backup here, through one of its rows or the peer's notice. */
+    public boolean hasDeletedBackup(String jobRequestId) {
+        return entries.values().stream()
+                .anyMatch(entry -> entry.action() == JobAction.DELETE_BACKUP
+                        && entry.hasActed()
+                        && Names.parseJobRequestId(entry.requestId()).equals(jobRequestId));
     }
 
     /** Returns whether a request here made the backup, and none has deleted it since. Entries are dropped oldest first. */

@@ -2,6 +2,7 @@ package dev.custody.control.jobs;
 
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
+import dev.custody.model.RegionPair;
 import dev.custody.simulation.Scheduler;
 import dev.custody.simulation.SimulatedEventLoop;
 import java.time.Duration;
@@ -48,7 +49,8 @@ final class JobSimulation {
 
     ControllerNode startController() {
         SimulatedEventLoop loop = new SimulatedEventLoop(scheduler);
-        JobController controller = new JobController(store, network, loop);
+        JobController controller =
+                new JobController(store, network, loop, () -> new RegionPair("north", "south", true));
         controller.startControlling();
         return new ControllerNode(loop, controller);
     }

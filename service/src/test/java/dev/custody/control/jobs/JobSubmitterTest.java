@@ -83,7 +83,8 @@ class JobSubmitterTest {
 
     @Test
     void cancellationKeepsTheNamesOfKilledServers() {
-        GroupProgress running = simulation.submitJob(1).groups().getFirst().applyDispatch(0, 1);
+        GroupProgress running =
+                simulation.submitJob(1).groups().getFirst().applyDispatch(0, new JobEvent.Dispatch(0, 1));
         var state = new GroupState();
         state.apply(
                 1,
