@@ -131,7 +131,6 @@ final class DataPlane implements GroupClient, AttachmentLister, ReplicaStatusCol
         ServerCredentials serverCredentials = security.tls() == null
                 ? null
                 : ServerCredentials.open(directory.getPath().resolve("server-tls"), configuration.name());
-        nbdSecurity = security.createChannelSecurity(tls -> tls.createNbdSecurity(requireNonNull(serverCredentials)));
         serverDriver = ProcessDriver.open(
                 directory.getPath(),
                 configuration.region(),
@@ -141,6 +140,7 @@ final class DataPlane implements GroupClient, AttachmentLister, ReplicaStatusCol
                         .toString(),
                 serverCredentials,
                 () -> settings.get().drivers());
+        nbdSecurity = security.createChannelSecurity(tls -> tls.createNbdSecurity(requireNonNull(serverCredentials)));
         hostCommands = new ProcessCommands(
                 directory.getPath(),
                 configuration.region(),

@@ -4,15 +4,21 @@ import dev.custody.config.InvalidFileException;
 import dev.custody.security.CertificateAuthority.Profile;
 import dev.custody.security.CertifiedKey.Kind;
 import dev.custody.security.CredentialDirectory.Holder;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +34,7 @@ public final class ServerCredentials {
     private final Path groupsDirectory;
     private final String nodeName;
     private final CertificateAuthority authority;
+    private final Set<X509Certificate> adoptedIssuers = new LinkedHashSet<>();
     private List<X509Certificate> trustedAuthorities = List.of();
 
     private ServerCredentials(Path groupsDirectory, String nodeName, CertificateAuthority authority) {
@@ -50,28 +57,58 @@ public final class ServerCredentials {
 
     /** Returns the TLS directory of the group's servers, and issues its certificate if necessary. */
     public synchronized Path prepareDirectory(String groupName) throws IOException {
-        var holder = new Holder(groupsDirectory.resolve(groupName), Kind.CLIENT);
         try {
-            CertifiedKey stored = findValidKey(holder);
-            if (stored == null || !authority.hasIssued(stored.getCertificate())) {
-                KeyPair keys = CertificateAuthority.generateKeyPair();
-                var grants = CertificateGrants.createForNbdClient(List.of(groupName));
-                holder.writeKey(keys);
-                holder.writeChain(authority.issueCertificate(
-                        Profile.createProfile("servers on " + nodeName, grants, List.of()),
-                        keys,
-                        authority.issuer().getCertificate().getNotAfter().toInstant()));
-            }
-            writeAuthorities(holder.directory());
+            Path directory = ensureCertificate(groupName);
+            writeAuthorities(directory);
+            return directory;
         } catch (UncheckedIOException exception) {
             throw new IOException(exception.getMessage(), exception);
+        }
+    }
+
+    /** Returns the certificate of the node's CA, for {@link #adoptServer}. */
+    public byte[] encodeIssuer() throws IOException {
+        try {
+            return authority.issuer().getCertificate().getEncoded();
+        } catch (CertificateException exception) {
+            throw new IOException(exception.getMessage(), exception);
+        }
+    }
+
+    /**
+     * Lets a running server reconnect although the data directory has lost its files or its CA: it may read the files again, or
+     * have its certificate in memory. Call it before {@link NodeTls#createNbdSecurity}.
+     */
+    public synchronized void adoptServer(String groupName, byte[] encodedIssuer) {
+        try {
+            adoptedIssuers.add((X509Certificate) CertificateFactory.getInstance("X.509")
+                    .generateCertificate(new ByteArrayInputStream(encodedIssuer)));
+            ensureCertificate(groupName);
+        } catch (CertificateException | IOException | UncheckedIOException exception) {
+            LOG.warn("the servers of group={} may be unable to reconnect until they restart", groupName, exception);
+        }
+    }
+
+    private Path ensureCertificate(String groupName) throws IOException {
+        var holder = new Holder(groupsDirectory.resolve(groupName), Kind.CLIENT);
+        CertifiedKey stored = findValidKey(holder);
+        if (stored == null || !authority.hasIssued(stored.getCertificate())) {
+            KeyPair keys = CertificateAuthority.generateKeyPair();
+            var grants = CertificateGrants.createForNbdClient(List.of(groupName));
+            holder.writeKey(keys);
+            holder.writeChain(authority.issueCertificate(
+                    Profile.createProfile("servers on " + nodeName, grants, List.of()),
+                    keys,
+                    authority.issuer().getCertificate().getNotAfter().toInstant()));
         }
         return holder.directory();
     }
 
-    /** Makes every group's directory trust the deployment's {@code authorities}. Returns those and the node's own CA. */
+    /** Makes every group's directory trust the deployment's {@code authorities}. Returns those and the node's own CAs. */
     synchronized List<X509Certificate> updateAuthorities(List<X509Certificate> authorities) {
-        trustedAuthorities = Stream.concat(authorities.stream(), authority.issuer().chain().stream())
+        trustedAuthorities = Stream.of(authorities, authority.issuer().chain(), adoptedIssuers)
+                .flatMap(Collection::stream)
+                .distinct()
                 .toList();
         if (Files.isDirectory(groupsDirectory)) {
             try (DirectoryStream<Path> directories = Files.newDirectoryStream(groupsDirectory)) {

@@ -10,18 +10,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.custody.model.Blocks;
+import dev.custody.model.DriverType;
+import dev.custody.model.ServerSpec;
 import dev.custody.security.CredentialDirectory;
 import dev.custody.security.CredentialRequest;
 import dev.custody.security.FileReloader;
 import dev.custody.security.NodeTls;
 import dev.custody.security.ServerCredentials;
 import dev.custody.security.SslContexts;
+import dev.custody.servers.DirectiveVersion;
+import dev.custody.servers.ServerInstance;
+import dev.custody.servers.process.ProcessDefinition;
+import dev.custody.servers.process.ProcessDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,6 +164,31 @@ final class StartTlsTest {
                 Duration.ofMinutes(5),
                 tls.createNbdSecurity(ServerCredentials.open(credentials.path().resolve("server-tls"), "n1")));
         assertThat(requestExport(tlsDirectory, EXPORT_NAME)).isEqualTo(Protocol.REP_ACK);
+    }
+
+    /** The server keeps its first credentials in memory, or reads the directory again. */
+    @Test
+    void acceptsAdoptedServerAfterDataDirectoryWasWiped(@TempDir Path dataDirectory) throws IOException {
+        Path firstDirectory = servers.prepareDirectory("orders");
+        Supplier<Map<String, ProcessDefinition>> definitions = () -> Map.of(
+                "test", new ProcessDefinition(DriverType.PROCESS, List.of("sleep", "60"), Duration.ofSeconds(1)));
+        var instance = new ServerInstance(
+                UUID.randomUUID(), "orders", "db", "test", 1, new DirectiveVersion(1, 2, 0), List.of(), null);
+        ProcessDriver driver = ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", servers, definitions);
+        driver.startInstance(instance, new ServerSpec("db", 1, "test", Map.of(), Map.of(), List.of()));
+        try {
+            server.close();
+            var newServers = ServerCredentials.open(dataDirectory.resolve("server-tls"), "n1");
+            var _ = ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", newServers, definitions);
+            var tls = new NodeTls(credentials.getNodeDirectory("north", "n1"), "north", new FileReloader());
+            server = new TestServer(Duration.ofMinutes(5), tls.createNbdSecurity(newServers));
+
+            assertThat(requestExport(firstDirectory, EXPORT_NAME)).isEqualTo(Protocol.REP_ACK);
+            assertThat(requestExport(dataDirectory.resolve("server-tls/groups/orders"), EXPORT_NAME))
+                    .isEqualTo(Protocol.REP_ACK);
+        } finally {
+            driver.killInstance(instance);
+        }
     }
 
     @ParameterizedTest

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -275,7 +276,8 @@ public final class ProcessDriver implements ServerDriver {
                 instance,
                 new ProcessRecord.Driver(
                         getStopGrace(instance.driverName()).toMillis(),
-                        monitor == null ? null : monitor.socket().toString()));
+                        monitor == null ? null : monitor.socket().toString(),
+                        credentials == null ? null : Base64.getEncoder().encodeToString(credentials.encodeIssuer())));
         if (monitor != null) {
             monitor.createDirectory();
             if (migrationIndex != null) {
@@ -442,6 +444,11 @@ public final class ProcessDriver implements ServerDriver {
                 Duration.ofMillis(record.requireDriver().stopGraceMillis()));
         // Probes and freezes run in this directory, which a wiped or old data directory lacks.
         Files.createDirectories(store.getWorkingDirectory(record.instance()));
+        String issuer = record.requireDriver().issuer();
+        if (credentials != null && issuer != null) {
+            credentials.adoptServer(
+                    record.instance().groupName(), Base64.getDecoder().decode(issuer));
+        }
         ProcessStatus oldest = processes.getFirst();
         if (record.leader() == null && oldest.pid() == oldest.sessionId()) {
             saveRecord(record.withLeader(oldest));

@@ -32,10 +32,12 @@ record ProcessRecord(
      * What a stop needs of the driver, whose definition can change or disappear while the instance runs.
      *
      * @param monitorSocket the absolute path of a virtual machine's monitor; null for a process
+     * @param issuer the CA certificate of the instance's NBD credentials, in Base64; null without TLS, and before 0.5.0
      */
     record Driver(
             @Stored("stopGraceMillis") long stopGraceMillis,
-            @Stored("monitorSocket") @Nullable String monitorSocket) {}
+            @Stored("monitorSocket") @Nullable String monitorSocket,
+            @Stored("issuer") @Nullable String issuer) {}
 
     /** The stored names have equal lengths, because a record is overwritten without truncation. */
     enum StopPhase {

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessDriverTest {
-    private static final ProcessRecord.Driver RECORDED_DRIVER = new ProcessRecord.Driver(1000, null);
+    private static final ProcessRecord.Driver RECORDED_DRIVER = new ProcessRecord.Driver(1000, null, null);
 
     private final ServerInstance instance = new ServerInstance(
             UUID.randomUUID(),
@@ -428,7 +428,7 @@ class ProcessDriverTest {
         startSessionLeader(openDriver("sleep", "60"));
         Path monitorSocket = dataDirectory.resolve("cleaned/qmp");
         new ProcessRecordStore(dataDirectory)
-                .createRecord(instance, new ProcessRecord.Driver(1000, monitorSocket.toString()));
+                .createRecord(instance, new ProcessRecord.Driver(1000, monitorSocket.toString(), null));
 
         openDriver("false");
 
