@@ -85,14 +85,14 @@ final class LogReplay {
         return Math.max(firstNumber, lastNumber + 1);
     }
 
-    /** Reads the gaps of earlier starts again, for the groups whose logs have not changed since. */
+    /** Reads the gaps of earlier starts again, for the groups whose logs have at most grown within their term since. */
     void replayEarlierGaps(long firstUncheckpointedNumber) {
         Map<SegmentRange, Set<UUID>> groupIdsByRange = new LinkedHashMap<>();
         groups.forEach((groupId, group) -> {
             LogGap gap = group.getLog().getGap();
             if (gap != null
                     && gap.lastSegmentNumber() < firstUncheckpointedNumber
-                    && getLastEntry(group.getLog()).equals(gap.lastEntry())) {
+                    && extendsEntry(group.getLog(), gap.lastEntry())) {
                 var range = new SegmentRange(
                         new RecordPosition(gap.segmentNumber(), gap.position()), gap.lastSegmentNumber());
                 groupIdsByRange.computeIfAbsent(range, _ -> new HashSet<>()).add(groupId);
@@ -149,6 +149,16 @@ final class LogReplay {
 
     private static LogPosition getLastEntry(DiskGroupLog log) {
         return new LogPosition(log.getTerm(log.getLastIndex()), log.getLastIndex());
+    }
+
+    private static boolean extendsEntry(DiskGroupLog log, @Nullable LogPosition entry) {
+        return entry != null
+                && containsEntry(log, entry.index(), entry.term())
+                && (entry.index() == 0 || getLastEntry(log).term() == entry.term());
+    }
+
+    private static boolean containsEntry(DiskGroupLog log, long index, long term) {
+        return index >= log.getFirstIndex() - 1 && index <= log.getLastIndex() && log.getTerm(index) == term;
     }
 
     private static boolean isEntry(RecordHeader header) {
@@ -240,8 +250,17 @@ final class LogReplay {
         final Map<UUID, RecordPosition> gapPositions = new HashMap<>();
         private final Set<UUID> groupIds;
 
+        /** For each group whose log has grown since its gap, its last index. No record may replace those entries. */
+        private final Map<UUID, Long> filledIndexes = new HashMap<>();
+
         RepeatedPass(Set<UUID> groupIds) {
             this.groupIds = groupIds;
+            for (UUID groupId : groupIds) {
+                DiskGroupLog log = requireNonNull(groups.get(groupId)).getLog();
+                if (!getLastEntry(log).equals(requireNonNull(log.getGap()).lastEntry())) {
+                    filledIndexes.put(groupId, log.getLastIndex());
+                }
+            }
         }
 
         @Override
@@ -263,6 +282,14 @@ final class LogReplay {
             if (replacesGroup(header)) {
                 // The files of that image have been deleted, so the group keeps its gap.
                 groupIds.remove(groupId);
+            } else if (replacesFilledEntry(header)) {
+                if (isEntry(header)
+                        && containsEntry(requireNonNull(groups.get(groupId)).getLog(), header.index(), header.term())) {
+                    gapPositions.remove(groupId);
+                } else {
+                    // The replica had left the term of those entries, so the group keeps its gap.
+                    groupIds.remove(groupId);
+                }
             } else if (continuesLog(header)) {
                 gapPositions.remove(groupId);
                 target.replayRecord(header, location, payload);
@@ -272,6 +299,14 @@ final class LogReplay {
             } else {
                 keepEntryBeyondGap(header, location, payload);
             }
+        }
+
+        private boolean replacesFilledEntry(RecordHeader header) {
+            Long filledIndex = filledIndexes.get(header.groupId());
+            return filledIndex != null
+                    && (isEntry(header)
+                            ? header.index() <= filledIndex
+                            : header.type() == LogRecord.Type.TRUNCATE_AFTER && header.index() < filledIndex);
         }
     }
 }

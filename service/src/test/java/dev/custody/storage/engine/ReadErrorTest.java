@@ -241,6 +241,25 @@ class ReadErrorTest {
         assertThat(fixture.readVersions(ROOT)).isEqualTo(VERSIONS);
     }
 
+    /** The repeated write stands for the entry that another replica has supplied. */
+    @Test
+    void laterStartReadsGapAgainAfterItWasPartlyFilled() {
+        fixture.write(ROOT, TestBlocks.createData(10, 1, 7));
+        fixture.finishBackgroundWork();
+        fixture.write(ROOT, TestBlocks.createData(11, 1, 7));
+        fixture.write(ROOT, TestBlocks.createData(12, 1, 7));
+        volume.setReadErrors(FileKind.SEGMENT::matchesName);
+        cutPower();
+        volume.setReadErrors(_ -> false);
+        fixture.write(ROOT, TestBlocks.createData(11, 1, 7));
+        assertThat(fixture.getLog().mayLackEntries()).isTrue();
+
+        cutPower();
+
+        assertThat(fixture.getLog().mayLackEntries()).isFalse();
+        assertThat(fixture.readVersions(ROOT)).isEqualTo(VERSIONS);
+    }
+
     /** Breaks the page with the end of the first block and the start of the second. */
     private void breakSectorOfRun() {
         fixture.createLayer(CHILD, ROOT);
