@@ -57,6 +57,9 @@ final class BlockRepairer {
         int attemptCount;
         boolean needsRangeCopy;
 
+        /** Whether a refusing peer could not read its copy of that block. */
+        boolean isUnreadOnPeer;
+
         Repair(CorruptDataException cause, BlockRepair blocks) {
             this.cause = cause;
             this.blocks = blocks;
@@ -113,9 +116,11 @@ final class BlockRepairer {
         return lostBlocks.containsFirstBlock(range, listCurrentPeers());
     }
 
-    /** Like {@link #isLost}, but false while a replica that may hold the block is down or out of sync. */
+    /** Like {@link #isLost}, but false while a replica that may hold the block is down, is out of sync, or could not read it. */
     boolean isLostOnAllReplicas(DamagedBlocks range) {
-        return isLost(range) && coversOtherReplicas(listCurrentPeers());
+        return isLost(range)
+                && coversOtherReplicas(listCurrentPeers())
+                && !lostBlocks.isUnreadOnPeer(range.startAddress());
     }
 
     boolean isIdle() {
@@ -143,7 +148,7 @@ final class BlockRepairer {
         } else if (appliedIndex >= request.minAppliedIndex() && getStore().containsLayer(range.layerId())) {
             sendIntactBlocks(sender, range, range.endAddress());
         } else if (appliedIndex == 0 || replica.isReceivingImage()) {
-            context.outbox().send(sender, new RepairRefusal(replica.getGroupId(), range));
+            context.outbox().send(sender, new RepairRefusal(replica.getGroupId(), range, false));
         }
     }
 
@@ -152,8 +157,11 @@ final class BlockRepairer {
         reconcileState();
     }
 
-    void receiveRefusal(NodeId sender, DamagedBlocks range) {
-        listRepairs(range).forEach(repair -> recordRefusal(repair, sender, range));
+    void receiveRefusal(NodeId sender, RepairRefusal refusal) {
+        for (Repair repair : listRepairs(refusal.range())) {
+            repair.isUnreadOnPeer |= refusal.isUnread();
+            recordRefusal(repair, sender, refusal.range());
+        }
         reconcileState();
     }
 
@@ -172,7 +180,7 @@ final class BlockRepairer {
             // No replica has a block that matches the local checksum.
             repair.needsRangeCopy = true;
         } else if (repair.refusingPeers.containsAll(listCurrentPeers())
-                && lostBlocks.addFirstBlock(range, repair.refusingPeers)) {
+                && lostBlocks.addFirstBlock(range, repair.refusingPeers, repair.isUnreadOnPeer)) {
             repair.blocks.skipBlock(range.startAddress());
             repair.request = null;
         }
@@ -226,7 +234,8 @@ final class BlockRepairer {
             // The store reports the damage to its listener, which starts the repair here.
             DamagedBlocks damaged = damage.getDamagedBlocks();
             if (damaged != null && damaged.startAddress() == range.startAddress()) {
-                context.outbox().send(requester, new RepairRefusal(replica.getGroupId(), range));
+                boolean isUnread = damage.isUnread(range.startAddress());
+                context.outbox().send(requester, new RepairRefusal(replica.getGroupId(), range, isUnread));
             } else if (damaged != null && store.equals(getStore()) && store.containsLayer(range.layerId())) {
                 sendIntactBlocks(requester, range, damaged.startAddress());
             }
@@ -276,6 +285,7 @@ final class BlockRepairer {
         repair.refusingPeers.clear();
         repair.mismatchingPeers.clear();
         repair.needsRangeCopy = false;
+        repair.isUnreadOnPeer = false;
         repair.replies.clear();
     }
 

@@ -21,22 +21,23 @@ final class LostBlocks {
     /** A comparison, a copy, a delta and the scrub may each read one block through another layer. */
     private static final int MAX_LAYER_COUNT = 8;
 
-    private record Loss(long layerId, Set<NodeId> refusingPeers) {}
+    private record Loss(long layerId, Set<NodeId> refusingPeers, boolean isUnreadOnPeer) {}
 
     /** No list is empty. */
     private final NavigableMap<Long, List<Loss>> lossesByAddress = new TreeMap<>();
 
     /** Returns false if there is no room for the block. */
-    boolean addFirstBlock(DamagedBlocks range, Set<NodeId> refusingPeers) {
+    boolean addFirstBlock(DamagedBlocks range, Set<NodeId> refusingPeers, boolean isUnreadOnPeer) {
         if (lossesByAddress.size() == MAX_BLOCK_COUNT && !containsAddress(range.startAddress())) {
             return false;
         }
         List<Loss> losses = lossesByAddress.computeIfAbsent(range.startAddress(), _ -> new ArrayList<>());
-        losses.removeIf(loss -> loss.layerId() == range.layerId());
+        // An outdated answer for another layer must not keep the block from counting as lost.
+        losses.removeIf(loss -> loss.layerId() == range.layerId() || (loss.isUnreadOnPeer() && !isUnreadOnPeer));
         if (losses.size() == MAX_LAYER_COUNT) {
             losses.removeFirst();
         }
-        losses.add(new Loss(range.layerId(), Set.copyOf(refusingPeers)));
+        losses.add(new Loss(range.layerId(), Set.copyOf(refusingPeers), isUnreadOnPeer));
         return true;
     }
 
@@ -48,6 +49,11 @@ final class LostBlocks {
         return lossesByAddress.getOrDefault(range.startAddress(), List.of()).stream()
                 .anyMatch(loss -> loss.layerId() == range.layerId()
                         && loss.refusingPeers().containsAll(peers));
+    }
+
+    /** Returns whether a peer refused the block only because its read failed. It ignores the layer. */
+    boolean isUnreadOnPeer(long address) {
+        return lossesByAddress.getOrDefault(address, List.of()).stream().anyMatch(Loss::isUnreadOnPeer);
     }
 
     /** Ignores the layer, which may have been merged into another since. */

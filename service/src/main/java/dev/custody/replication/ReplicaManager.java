@@ -322,7 +322,7 @@ public final class ReplicaManager {
             case RepairBlocks reply ->
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveBlocks(sender, reply));
             case RepairRefusal refusal ->
-                runOnReplica(groupId, replica -> replica.getRepairer().receiveRefusal(sender, refusal.range()));
+                runOnReplica(groupId, replica -> replica.getRepairer().receiveRefusal(sender, refusal));
             case RepairDelay delay ->
                 runOnReplica(groupId, replica -> replica.getRepairer().receiveDelay(delay.range()));
             case ContinuationRequest request ->

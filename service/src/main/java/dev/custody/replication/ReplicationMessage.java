@@ -258,9 +258,12 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(2) DamagedBlocks range,
             @Wire(3) long minAppliedIndex) implements ReplicaMessage {}
 
-    /** The first block of the requested {@code range} is damaged on the sender too, or the sender awaits an image. */
+    /** The first block of the requested {@code range} is damaged on the sender too, or the sender awaits an image. With {@code isUnread}, only its read has failed. */
     @Wire(22)
-    record RepairRefusal(@Wire(1) UUID groupId, @Wire(2) DamagedBlocks range) implements ReplicaMessage {}
+    record RepairRefusal(
+            @Wire(1) UUID groupId,
+            @Wire(2) DamagedBlocks range,
+            @Wire(3) boolean isUnread) implements ReplicaMessage {}
 
     /** Asks for the entries that follow {@code last} in its term. It is sent from feature level 2 on. */
     @Wire(171)

@@ -2,6 +2,7 @@ package dev.custody.storage;
 
 import dev.custody.model.Wire;
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public class CorruptDataException extends RuntimeException {
 
     private final @Nullable DamagedBlocks damagedBlocks;
     private final BlockLocation[] locations;
+    private final long[] unreadAddresses;
     private final AddressRange[] ranges;
 
     public CorruptDataException(String message) {
@@ -30,16 +32,19 @@ public class CorruptDataException extends RuntimeException {
         super(message);
         damagedBlocks = null;
         locations = new BlockLocation[0];
+        unreadAddresses = new long[0];
         this.ranges = ranges.toArray(AddressRange[]::new);
     }
 
     /** {@code locations} is not empty, and sorted by address. */
-    public CorruptDataException(long layerId, List<BlockLocation> locations, List<AddressRange> ranges) {
+    public CorruptDataException(
+            long layerId, List<BlockLocation> locations, long[] unreadAddresses, List<AddressRange> ranges) {
         BlockLocation first = locations.getFirst();
         super("block at address=%d in file=%s at position=%d fails its checksum"
                 .formatted(first.address(), first.fileName(), first.position()));
         damagedBlocks =
                 new DamagedBlocks(layerId, first.address(), locations.getLast().address() + 1);
+        this.unreadAddresses = unreadAddresses.clone();
         this.locations = locations.toArray(BlockLocation[]::new);
         this.ranges = ranges.toArray(AddressRange[]::new);
     }
@@ -56,6 +61,11 @@ public class CorruptDataException extends RuntimeException {
 
     public CorruptDataException limitToRange(AddressRange range) {
         return new CorruptDataException(String.valueOf(getMessage()), List.of(range));
+    }
+
+    /** Returns whether the read of the block at {@code address} is known to have failed, so that its stored bytes may be intact. */
+    public boolean isUnread(long address) {
+        return Arrays.stream(unreadAddresses).anyMatch(unreadAddress -> unreadAddress == address);
     }
 
     public List<BlockLocation> listLocations() {

@@ -109,8 +109,9 @@ public interface Layers extends BlockingQueries {
     /**
      * Returns a view of these layers whose reads of changes have a {@link dev.custody.model.LostBlockMarker} in place of
      * each damaged block that {@code isLost} accepts. That runs on the event loop, for one block at a time.
+     * A block whose read has failed gets one only with {@code marksUnreadBlocks}.
      */
-    Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost);
+    Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost, boolean marksUnreadBlocks);
 
     /** Sets how to find the layer of an incomplete delta, or {@link #EMPTY}. Its bulk data is not rewritten. */
     void setStagingLayerSource(LongSupplier source);

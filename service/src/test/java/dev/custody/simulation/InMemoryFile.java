@@ -43,6 +43,10 @@ final class InMemoryFile {
         brokenPageIndexes.add(position / PAGE_BYTES);
     }
 
+    void mendPages() {
+        brokenPageIndexes.clear();
+    }
+
     boolean hasBrokenPage() {
         return !brokenPageIndexes.isEmpty();
     }

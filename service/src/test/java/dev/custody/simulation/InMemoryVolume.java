@@ -118,6 +118,11 @@ public final class InMemoryVolume implements Volume {
         getFile(name).breakPage(position);
     }
 
+    /** Makes the broken sectors readable again, with their former content. */
+    public void mendSectors() {
+        files.values().forEach(InMemoryFile::mendPages);
+    }
+
     public boolean hasBrokenSector() {
         return files.values().stream().anyMatch(InMemoryFile::hasBrokenPage);
     }

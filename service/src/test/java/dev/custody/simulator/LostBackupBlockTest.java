@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two adjacent blocks of north's backup are damaged on its replicas. */
 @ParameterizedClass
@@ -269,6 +270,74 @@ final class LostBackupBlockTest {
         completeJob(north, JobAction.COPY_BACKUP, fixture.selectBackup());
 
         new ModelDisk(south, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresAsGroupWithoutLossIfIntactReplicaHasReadErrors(boolean areAllIntact) {
+        failReadsOfIntactReplicas(areAllIntact);
+
+        completeJob(north, JobAction.RESTORE_AS_GROUP, new JobTarget(fixture.backupId, CLONE_NAME, false));
+        pair.scheduler.runFor(OUTAGE_DURATION);
+        pair.awaitMirrored(north, CLONE_NAME);
+
+        new ModelDisk(north, CLONE_NAME, null, fixture.backupContent).checkAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mirrorsRestoreInPlaceWithoutLossIfIntactReplicaHasReadErrors(boolean areAllIntact) {
+        completeJob(south, JobAction.FAILOVER, JobTarget.NONE);
+        pair.awaitMirrored();
+        failReadsOfIntactReplicas(areAllIntact);
+
+        completeJob(north, JobAction.RESTORE_IN_PLACE, fixture.selectBackup());
+        pair.scheduler.runFor(OUTAGE_DURATION);
+        pair.awaitMirrored();
+
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        new ModelDisk(south, GROUP_NAME, null, fixture.backupContent).checkAll();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiesWithoutLossIfIntactReplicaHasReadErrors(boolean areAllIntact) {
+        failReadsOfIntactReplicas(areAllIntact);
+
+        completeJob(north, JobAction.COPY_BACKUP, fixture.selectBackup());
+
+        new ModelDisk(south, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
+    }
+
+    /** Its repair of the block before, which shares the sector, ends in an image of that range. */
+    @Test
+    @ExpectedToFail(value = "the image has the damaged block of its source", withExceptions = AssertionError.class)
+    void imageDoesNotReplaceOnlyIntactBlockDuringItsReadErrors() {
+        failReadsOfIntactReplicas(List.of(pair.findPrimary(north)));
+
+        north.runJob(GROUP_NAME, JobAction.COPY_BACKUP, false, fixture.selectBackup());
+        pair.scheduler.runFor(OUTAGE_DURATION.multipliedBy(2));
+
+        new ModelDisk(north, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
+    }
+
+    private void failReadsOfIntactReplicas(boolean areAllIntact) {
+        failReadsOfIntactReplicas(
+                areAllIntact
+                        ? north.region().listNodes()
+                        : List.of(pair.listFollowers(north).getLast()));
+    }
+
+    private void failReadsOfIntactReplicas(List<SimulatedNode> intactNodes) {
+        damageBlocks(north.region().listNodes().stream()
+                .filter(node -> !intactNodes.contains(node))
+                .toList());
+        for (SimulatedNode node : intactNodes) {
+            StoredBlocks.breakBlock(
+                    node, Arrays.copyOfRange(fixture.backupContent, LOST_OFFSET, LOST_OFFSET + BLOCK_BYTES));
+            pair.scheduler.schedule(OUTAGE_DURATION, node.getVolume()::mendSectors);
+        }
     }
 
     private SimulatedNode crashOnlyIntactReplica() {

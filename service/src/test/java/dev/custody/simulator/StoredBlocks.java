@@ -32,6 +32,18 @@ final class StoredBlocks {
         flipCopies(node.getVolume(), block, fileName -> !fileName.endsWith(".log"));
     }
 
+    /** Makes the copy of {@code block} in a packed run of {@code node} unreadable. */
+    static void breakBlock(SimulatedNode node, byte[] block) {
+        InMemoryVolume volume = node.getVolume();
+        for (String fileName : volume.listFiles()) {
+            int position = fileName.endsWith(".run") ? findBlock(volume, fileName, block) : -1;
+            if (position >= 0) {
+                volume.breakSector(fileName, position);
+            }
+        }
+        assertThat(volume.hasBrokenSector()).isTrue();
+    }
+
     private static void flipBlock(List<SimulatedNode> nodes, byte[] block, Predicate<String> isSearched) {
         for (SimulatedNode node : nodes) {
             assertThat(flipCopies(node.getVolume(), block, isSearched))

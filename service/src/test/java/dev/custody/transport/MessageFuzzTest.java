@@ -229,7 +229,7 @@ final class MessageFuzzTest {
                                         1,
                                         Reprotection.RESYNCING)),
                         new ReplicationMessage.RepairRequest(id, range, 1),
-                        new ReplicationMessage.RepairRefusal(id, range),
+                        new ReplicationMessage.RepairRefusal(id, range, true),
                         new ReplicationMessage.ExtentRequest(
                                 id, new HoleCheck.Query(1, new Extent(1, 2, false), 1), 1, 1),
                         new ReplicationMessage.ExtentReply(

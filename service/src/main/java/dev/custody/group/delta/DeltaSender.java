@@ -436,7 +436,8 @@ public final class DeltaSender {
                 startAddress,
                 rules.computePrecedence(report),
                 context.getLayers()
-                        .markLostBlocks(block -> !isBranchTransfer && damage.isLostInRestore(base.snapshot(), block)),
+                        .markLostBlocks(
+                                block -> !isBranchTransfer && damage.isLostInRestore(base.snapshot(), block), false),
                 exception -> damage.reportDamage(target.layerId(), exception));
         resumedBytes = startAddress == 0 ? 0 : report.stagedBytes();
         transfer.deductStagedBytes(resumedBytes);

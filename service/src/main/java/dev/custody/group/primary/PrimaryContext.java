@@ -193,12 +193,12 @@ public final class PrimaryContext {
 
     /** Returns the layers for work that continues past the blocks that no running replica can supply. */
     public Layers getLayersWithLostBlocks() {
-        return layers.markLostBlocks(log::isLost);
+        return layers.markLostBlocks(log::isLost, true);
     }
 
-    /** Returns the layers for a stored copy, whose markers are permanent, so it waits for every absent replica. */
+    /** Returns the layers for a stored copy, whose markers are permanent, so it waits for every absent replica and every failed read. */
     public Layers getLayersForStoredCopy() {
-        return layers.markLostBlocks(log::isLostOnAllReplicas);
+        return layers.markLostBlocks(log::isLostOnAllReplicas, false);
     }
 
     public ChangeSizes getChangeSizes() {

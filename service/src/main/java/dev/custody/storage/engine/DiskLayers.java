@@ -49,12 +49,13 @@ final class DiskLayers implements Layers {
     private final LayerTree tree;
     private final DiskGroupLog log;
     private final Predicate<DamagedBlocks> isLost;
+    private final boolean marksUnreadBlocks;
 
     /** The blocks that {@link #isLost} has accepted for {@link CapturedQueries}, which cannot call it. */
     private final Set<DamagedBlocks> confirmedLostBlocks = new HashSet<>();
 
     DiskLayers(StorageContext context, DiskGroupStore group, LayerTree tree, DiskGroupLog log) {
-        this(context, group, tree, log, _ -> false);
+        this(context, group, tree, log, _ -> false, false);
     }
 
     private DiskLayers(
@@ -62,8 +63,10 @@ final class DiskLayers implements Layers {
             DiskGroupStore group,
             LayerTree tree,
             DiskGroupLog log,
-            Predicate<DamagedBlocks> isLost) {
+            Predicate<DamagedBlocks> isLost,
+            boolean marksUnreadBlocks) {
         this.isLost = isLost;
+        this.marksUnreadBlocks = marksUnreadBlocks;
         this.context = context;
         nonBlockingContext = context.withoutBlocking();
         this.group = group;
@@ -190,8 +193,8 @@ final class DiskLayers implements Layers {
     }
 
     @Override
-    public Layers markLostBlocks(Predicate<DamagedBlocks> isLostBlock) {
-        return new DiskLayers(context, group, tree, log, isLostBlock);
+    public Layers markLostBlocks(Predicate<DamagedBlocks> isLostBlock, boolean marksUnread) {
+        return new DiskLayers(context, group, tree, log, isLostBlock, marksUnread);
     }
 
     @Override
@@ -242,7 +245,7 @@ final class DiskLayers implements Layers {
 
     /** Returns a view of these layers that reads through {@code readContext}. */
     DiskLayers withContext(StorageContext readContext) {
-        return new DiskLayers(readContext, group, tree, log, isLost);
+        return new DiskLayers(readContext, group, tree, log, isLost, marksUnreadBlocks);
     }
 
     /** Reports the blocks that background work found damaged, in whichever layers read them now. */
@@ -258,7 +261,9 @@ final class DiskLayers implements Layers {
     /** Returns whether all blocks of {@code damage} are lost. */
     private boolean confirmLostBlocks(CorruptDataException damage) {
         DamagedBlocks range = damage.getDamagedBlocks();
-        if (range == null) {
+        if (range == null
+                || (!marksUnreadBlocks
+                        && damage.listLocations().stream().anyMatch(location -> damage.isUnread(location.address())))) {
             return false;
         }
         List<DamagedBlocks> blocks = damage.listLocations().stream()
@@ -293,16 +298,18 @@ final class DiskLayers implements Layers {
         return new UncheckedSlice(reader.readBatch(step), step.endAddress());
     }
 
-    private static BlockSlice checkSlice(UncheckedSlice slice, long layerId, Predicate<DamagedBlocks> isLost) {
+    private BlockSlice checkSlice(UncheckedSlice slice, long layerId, Predicate<DamagedBlocks> isLostBlock) {
         List<Mapping.Data> damagedBlocks = slice.result().damagedBlocks();
         if (damagedBlocks.isEmpty()) {
             return new BlockSlice(slice.result().blocks(), slice.endAddress());
         }
+        Set<Mapping.Data> unreadBlocks = Set.copyOf(slice.result().unreadBlocks());
         List<Mapping.Data> repairableBlocks = damagedBlocks.stream()
-                .filter(block -> !isLost.test(new DamagedBlocks(layerId, block.startAddress(), block.endAddress())))
+                .filter(block -> (!marksUnreadBlocks && unreadBlocks.contains(block))
+                        || !isLostBlock.test(new DamagedBlocks(layerId, block.startAddress(), block.endAddress())))
                 .toList();
         if (!repairableBlocks.isEmpty()) {
-            throw BlockReader.describeDamage(repairableBlocks, layerId);
+            throw BlockReader.describeDamage(repairableBlocks, unreadBlocks, layerId);
         }
         List<Long> lostAddresses =
                 damagedBlocks.stream().map(Mapping.Data::startAddress).toList();

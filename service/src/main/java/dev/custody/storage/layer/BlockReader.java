@@ -118,11 +118,17 @@ public final class BlockReader {
     }
 
     public static CorruptDataException describeDamage(List<Mapping.Data> damagedBlocks, long layerId) {
+        return describeDamage(damagedBlocks, Set.of(), layerId);
+    }
+
+    public static CorruptDataException describeDamage(
+            List<Mapping.Data> damagedBlocks, Set<Mapping.Data> unreadBlocks, long layerId) {
         return new CorruptDataException(
                 layerId,
                 damagedBlocks.stream()
                         .map(block -> new BlockLocation(block.startAddress(), block.fileName(), block.position()))
                         .toList(),
+                unreadBlocks.stream().mapToLong(Mapping.Data::startAddress).toArray(),
                 AddressRange.mergeRanges(
                         damagedBlocks.stream()
                                 .map(block -> Base.alignToPages(block.startAddress(), block.endAddress()))

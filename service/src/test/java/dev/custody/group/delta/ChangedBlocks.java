@@ -204,7 +204,7 @@ final class ChangedBlocks implements Layers {
     }
 
     @Override
-    public Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost) {
+    public Layers markLostBlocks(Predicate<CorruptDataException.DamagedBlocks> isLost, boolean marksUnreadBlocks) {
         return this;
     }
 
