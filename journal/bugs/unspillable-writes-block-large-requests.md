@@ -1,6 +1,6 @@
 # Stalled writes on a full gateway blocked other groups' large requests
 
-Found by a model's reading of [the gateway's memory](../write-credit.md) for 0.4.0, and shown by `SpillablePayloadTest`. There is no script.
+A known issue of 0.4.0's [memory for requests](../write-credit.md), shown by `SpillablePayloadTest`. There is no script.
 
 **Cause.** A stalled write gives its memory back by moving to a file. On a full volume it cannot, so five stalled groups held a shard's memory for as long as they stalled.
 
