@@ -128,7 +128,11 @@ final class GroupFinder {
 
     /** Serves a query whose body is a selection. */
     List<FoundGroup> queryGroups(ApiCall call) {
-        return selectGroups(call.readBody(GroupSelection.class), call.getFlag("ignore_missing"), LISTING);
+        return selectGroups(call.readBody(GroupSelection.class), call.getFlag("ignore_missing"));
+    }
+
+    List<FoundGroup> selectGroups(GroupSelection selection, boolean ignoreMissing) {
+        return selectGroups(selection, ignoreMissing, LISTING);
     }
 
     List<FoundGroup> listDrills() {

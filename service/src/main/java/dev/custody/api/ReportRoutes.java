@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.RpoHistoryList;
 import dev.custody.api.model.TimelineList;
 import dev.custody.control.Region;
@@ -26,7 +27,12 @@ record ReportRoutes(Region region, GroupFinder finder, GroupCalls calls) {
 
     private RpoHistoryList listHistories(ApiCall call) {
         var request = new GroupRequest.GetRpoHistory(call.getInteger(SINCE, 0, Long.MAX_VALUE));
-        List<GroupFinder.FoundGroup> groups = finder.queryGroups(call);
+        GroupSelection selection = call.readBody(GroupSelection.class);
+        boolean ignoresMissing = call.getFlag("ignore_missing");
+        // A deleted group keeps its record, like its backups.
+        List<GroupFinder.FoundGroup> groups = selection.all()
+                ? finder.selectBackupOwners(selection, ignoresMissing)
+                : finder.selectGroups(selection, ignoresMissing);
         List<String> names =
                 groups.stream().map(GroupFinder.FoundGroup::getName).toList();
         long timeMillis = System.currentTimeMillis();
@@ -34,7 +40,8 @@ record ReportRoutes(Region region, GroupFinder finder, GroupCalls calls) {
         List<RpoHistoryList.Entry> entries = new ArrayList<>();
         for (GroupFinder.FoundGroup group : groups) {
             GroupReply.RpoRecord reply = replies.get(group.getName());
-            if (reply != null) {
+            if (reply != null
+                    && !(group.isAbsent() && reply.history().recorded().isEmpty())) {
                 entries.add(new RpoHistoryList.Entry(
                         group.getName(),
                         group.status() == null ? null : group.status().rpoMillis(),

@@ -34,6 +34,7 @@ import dev.custody.model.RegionPair;
 import dev.custody.model.RepairProgress;
 import dev.custody.model.Reprotection;
 import dev.custody.model.RequestRates;
+import dev.custody.model.RpoHistory;
 import dev.custody.model.ServerStatus;
 import dev.custody.model.Stall;
 import dev.custody.model.WriteRestriction;
@@ -70,6 +71,7 @@ final class FakeRegion implements Region, GroupClient {
         volatile List<RepairProgress> repairs = List.of();
         volatile GroupReply.PeerStatus peer;
         volatile boolean deleted;
+        volatile RpoHistory rpoHistory = RpoHistory.EMPTY;
         volatile Double ageSeconds = 0.0;
         volatile UUID forkSnapshotId;
         volatile long divergedBytes;
@@ -191,6 +193,8 @@ final class FakeRegion implements Region, GroupClient {
             }
             case GroupRequest.FindTimeline find ->
                 new GroupReply.Timeline(RecoveryTimeline.createForActivation(find.requestId(), 1, List.of(), null, 0));
+            case GroupRequest.GetRpoHistory query ->
+                new GroupReply.RpoRecord(group.rpoHistory.selectSince(query.sinceMillis()));
             case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
             case GroupRequest.ApplySpec apply -> applySpec(group, apply);
             case GroupRequest.StandDown command -> {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,7 @@ final class ReportRpoCommand extends ClusterCommand {
                 .toList();
         RegionResponses<RpoHistoryList> lists = cluster.queryRegions(region -> region.sendRequest(
                 "/v1/reports/rpo?ignore_missing=true&since_millis=" + window.startMillis(),
-                GroupSelection.selectNames(names),
+                selection.all() ? selection : GroupSelection.selectNames(names),
                 RpoHistoryList.class));
         List<String> warnings = new ArrayList<>(lists.failures().values());
         Map<String, List<RpoHistoryList.Entry>> entries = new HashMap<>();
@@ -103,8 +104,13 @@ final class ReportRpoCommand extends ClusterCommand {
             }
         });
         warnings.forEach(this::reportIncomplete);
-        List<RpoCompliance> groups = names.stream()
+        Set<String> existingNames = Set.copyOf(names);
+        Stream<String> deletedNames = entries.keySet().stream().filter(name -> !existingNames.contains(name));
+        List<RpoCompliance> groups = Stream.concat(names.stream(), deletedNames)
+                .sorted()
                 .map(name -> mergeEntries(name, window, entries.getOrDefault(name, List.of())))
+                .filter(group -> existingNames.contains(group.group())
+                        || !group.recorded().isEmpty())
                 .toList();
         var document = new Document(
                 window.startMillis(),

@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,32 @@ class ChangedRpoReportTest {
     @BeforeEach
     void startCluster(@TempDir Path directory) throws IOException {
         cluster = new FakeCluster(directory);
+    }
+
+    @Test
+    void reportOfAllGroupsIncludesOneThatWasDeletedSince() throws IOException {
+        long startMillis = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+        RpoHistory history =
+                RpoHistory.EMPTY.withSegment(Segment.createEmpty(startMillis, 5_000, RpoHistory.Cause.PAUSED)
+                        .extendTo(startMillis + 30_000, 35_000));
+        var entry = new RpoHistoryList.Entry("deleted", null, history);
+        cluster.setGroups(List.of(createView("orders", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)), List.of());
+        cluster.north.setHandler(
+                "/v1/reports/rpo",
+                request -> new RpoHistoryList(
+                        "north",
+                        startMillis,
+                        request.body().path("all").asBoolean() ? List.of(entry) : List.of(),
+                        List.of()));
+        cluster.south.setHandler(
+                "/v1/reports/rpo", _ -> new RpoHistoryList("south", startMillis, List.of(), List.of()));
+
+        JsonNode rows = cluster.runCommand("report rpo --all --since 2020-01-01 --json")
+                .parseJson()
+                .required("groups");
+
+        assertThat(rows.findValuesAsText("group")).containsExactly("deleted", "orders");
+        assertThat(rows.findValuesAsText("breach_count")).containsExactly("1", "0");
     }
 
     @ParameterizedTest
