@@ -28,5 +28,5 @@ The records share 256 znodes of 16 each, which evict into a list of keys, so no 
 - A change with a request ID takes up to four more ZooKeeper transactions.
 - A program that uses one ID for every apply or pairing is refused once a related change lies between two identical requests.
 - `region recover` has no quorum to read. Repeated after a second loss of the quorum, it acts again.
-- Each region has its own records. A server's request that is repeated after a failover reaches the other region, which does not know it.
+- Each region has its own records. The CLI [asks the other one](bugs/repeated-request-follows-failover.md), which does not help if that is lost.
 - A request through a node of 0.4.0 is neither recorded nor recognized.

@@ -69,6 +69,13 @@ abstract class RoleJobCommand extends JobCommand {
                                                     " or ", previews.responses().keySet()))
                             + order.groups().formatSelectorHint());
         }
+        if (changeOptions.hasExplicitRequestId()) {
+            MovedRequestCheck.checkRoleJob(
+                    cluster,
+                    order,
+                    previews.responses(),
+                    (region, dryRun) -> submitJobs(List.of(region), dryRun, getDeadline(), true));
+        }
         Collection<JobView> jobs = previews.responses().values();
         reviewPreviews(jobs);
         checkPreviews(jobs);

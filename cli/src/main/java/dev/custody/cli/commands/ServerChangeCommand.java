@@ -24,7 +24,17 @@ abstract class ServerChangeCommand extends MaintenanceCommand {
 
     @Override
     ApiClient selectRegion(ClusterClient cluster) {
-        return server.locateRegion(cluster);
+        ApiClient region = server.locateRegion(cluster);
+        if (changeOptions.hasExplicitRequestId()
+                && !server.isRegionChosen()
+                && cluster.listSilences().isEmpty()) {
+            MovedRequestCheck.checkServerChange(
+                    cluster.getPeerOf(region.getRegionName()),
+                    changeOptions.getRequestId(),
+                    server.getGroupName(),
+                    server.getServerName());
+        }
+        return region;
     }
 
     final ServerChangeView sendChange(

@@ -33,6 +33,10 @@ final class ServerReference {
         return splitPath()[1];
     }
 
+    boolean isRegionChosen() {
+        return regionName != null;
+    }
+
     ApiClient locateRegion(ClusterClient cluster) {
         String groupName = getGroupName();
         if (regionName != null) {

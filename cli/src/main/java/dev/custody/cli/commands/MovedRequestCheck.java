@@ -1,0 +1,101 @@
+package dev.custody.cli.commands;
+
+import dev.custody.api.model.JobView;
+import dev.custody.cli.CommandException;
+import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
+import dev.custody.cli.client.AuditReader;
+import dev.custody.cli.client.ClusterClient;
+import dev.custody.cli.client.JobRunner;
+import dev.custody.model.AuditEvent;
+import dev.custody.model.JobAction;
+import dev.custody.model.NameLists;
+import dev.custody.model.Outcome;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+
+/** Each region knows only its own requests. These checks refuse a repeat that would follow its group to the other region. */
+final class MovedRequestCheck {
+    private static final List<String> ACTED_OUTCOMES =
+            List.of(AuditEvent.DONE, AuditEvent.ACCEPTED, AuditEvent.STARTED);
+
+    private MovedRequestCheck() {}
+
+    /**
+     * A region that was silent at the first attempt has no empty job to join. If the group is split, that region's side still needs the request.
+     *
+     * @param previews each region's dry run of {@code order}
+     */
+    static void checkRoleJob(
+            ClusterClient cluster,
+            JobRunner.Order order,
+            Map<String, JobView> previews,
+            BiFunction<ApiClient, JobRunner.Order, JobView> submitJob) {
+        // Each region has its own drills.
+        if (order.action() == JobAction.STOP_DRILL
+                || !order.action().getGroups(order.target()).isRole()
+                || previews.size() < 2) {
+            return;
+        }
+        previews.forEach((regionName, preview) -> {
+            ApiClient peer = cluster.getPeerOf(regionName);
+            Set<String> groupNames = listGroupNames(preview);
+            if (groupNames.isEmpty()) {
+                return;
+            }
+            groupNames.retainAll(peer.findJob(order.requestId()).stream()
+                    .flatMap(job -> job.results().stream())
+                    .filter(result -> result.outcome() == Outcome.DONE
+                            || result.outcome() == Outcome.RUNNING
+                            || (result.outcome() == Outcome.FAILED && result.reason() != null))
+                    .map(JobView.Result::group)
+                    .collect(Collectors.toSet()));
+            if (groupNames.isEmpty()
+                    || cluster.getRegion(regionName).findJob(order.requestId()).isPresent()) {
+                return;
+            }
+            var newRequest = new JobRunner.Order(
+                    UUID.randomUUID().toString(), order.action(), order.groups(), order.force(), true, order.target());
+            groupNames.removeAll(listGroupNames(submitJob.apply(peer, newRequest)));
+            if (!groupNames.isEmpty()) {
+                throw createConflict(order.requestId(), NameLists.abbreviateNames(List.copyOf(groupNames)), peer);
+            }
+        });
+    }
+
+    /** {@code peer} is the region in which the server does not run. If it is silent, the request counts as new. */
+    static void checkServerChange(ApiClient peer, String requestId, String groupName, String serverName) {
+        String path = "/v1/groups/%s/servers/%s?".formatted(groupName, serverName);
+        List<AuditEvent> events;
+        try {
+            events = new AuditReader(peer)
+                    .listEvents(Map.of("request_id", requestId, "group", groupName), Long.MAX_VALUE);
+        } catch (ApiException exception) {
+            if (exception.isUnavailable()) {
+                return;
+            }
+            throw exception;
+        }
+        if (events.stream()
+                .anyMatch(event -> event.detail().startsWith(path) && ACTED_OUTCOMES.contains(event.outcome()))) {
+            throw createConflict(requestId, groupName + "/" + serverName, peer);
+        }
+    }
+
+    private static Set<String> listGroupNames(JobView job) {
+        return job.results().stream().map(JobView.Result::group).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static CommandException createConflict(String requestId, String subject, ApiClient region) {
+        return new CommandException(
+                ExitCode.REFUSED,
+                "refused (request_id_conflict): request %s has already acted on %s in %s, so nothing was changed. Next, to make the change now: use a new request ID"
+                        .formatted(requestId, subject, region.getRegionName()));
+    }
+}
