@@ -8,6 +8,6 @@ Found by a model tester of 0.4.0, in the console. After a cut of 45 s within one
 
 **Rejected.** Ending each segment at the full minute would make all groups log at once.
 
-**Test.** `ReportedTimesTest.cutWithinOneMinuteRaisesOnlyThatMinutesLag`, and `RpoHistoryTest`.
+**Test.** `ReportedTimesTest.cutWithinOneMinuteRaisesOnlyThatMinutesLag`, and `RpoHistoryTest`. They were not run without the fix.
 
 **Cost.** A stored field at feature level 2, with about two entries a segment. Earlier segments replay as before.

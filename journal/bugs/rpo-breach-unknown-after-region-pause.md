@@ -6,6 +6,6 @@ Found by a model tester of 0.4.0, with `rpo_breach_unknown_after_region_pause`: 
 
 **Fix.** Every breach by age begins when the age passed the RPO, but not before the last sample or logged period. A breach that preceded a pause lasts through it. The time that a clock skips stays unrecorded.
 
-**Test.** `ReportedTimesTest`: `pauseWithUnmirroredWritesIsBreach` and `outageAfterUnknownVerdictIsBreachFromTheRpoOn`.
+**Test.** `ReportedTimesTest`: `pauseWithUnmirroredWritesIsBreach` and `outageAfterUnknownVerdictIsBreachFromTheRpoOn`. Only the former was seen to fail without the fix.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a model tester of 0.4.0, with `rto_snapshot_age_zero_after_release`. A 
 
 **Rejected.** The time since the last contact is no bound for a region that holds custody: during a split it has contact, and still lacks the peer's writes.
 
-**Test.** `ReportedTimesTest`: `takeoverAfterReleaseDoesNotUnderstateSnapshotAge` and the three other takeover tests.
+**Test.** `ReportedTimesTest`: `takeoverAfterReleaseDoesNotUnderstateSnapshotAge` and the three other takeover tests. Only the first was seen to fail without the fix.
 
 **Cost.** A release, a shutdown of that region and a takeover now report the time since the shutdown, although nothing was lost. The survivor cannot tell that from a cut.

@@ -6,6 +6,6 @@ Found by a model tester's reading of 0.4.0, without a script.
 
 **Fix.** The sum is null unless all the region's groups have answered, and the gauge counts that protection.
 
-**Test.** `UnknownStoredBytesTest`, and `SampleGaugesTest.countsAGroupWithoutCommonSnapshotAsBreached`.
+**Test.** `UnknownStoredBytesTest`, and `SampleGaugesTest.countsAGroupWithoutCommonSnapshotAsBreached`. They were not run without the fix.
 
 **Cost.** A program that reads `stored_bytes` must accept null.
