@@ -39,7 +39,7 @@ final class LogReplay {
 
     private record RecordPosition(long segmentNumber, int position) {}
 
-    private record SegmentRange(RecordPosition start, long lastSegmentNumber) {}
+    private record SegmentRange(RecordPosition start, List<Long> segmentNumbers, List<Long> tailNumbers) {}
 
     private final StorageContext context;
     private final long salt;
@@ -76,10 +76,7 @@ final class LogReplay {
             DiskGroupStore group = groups.get(groupId);
             if (group != null) {
                 group.getStaging().replayRecord(new byte[0]);
-                setGap(
-                        group.getLog(),
-                        new SegmentRange(start, lastNumber),
-                        !group.getLog().mayLackEntries());
+                addGap(group.getLog(), start, lastNumber);
             }
         });
         return Math.max(firstNumber, lastNumber + 1);
@@ -94,7 +91,9 @@ final class LogReplay {
                     && gap.lastSegmentNumber() < firstUncheckpointedNumber
                     && extendsEntry(group.getLog(), gap.lastEntry())) {
                 var range = new SegmentRange(
-                        new RecordPosition(gap.segmentNumber(), gap.position()), gap.lastSegmentNumber());
+                        new RecordPosition(gap.segmentNumber(), gap.position()),
+                        gap.listSegmentNumbers(),
+                        gap.tailNumbers());
                 groupIdsByRange.computeIfAbsent(range, _ -> new HashSet<>()).add(groupId);
             }
         });
@@ -106,8 +105,12 @@ final class LogReplay {
         var pass = new RepeatedPass(groupIds);
         RecordPosition start = range.start();
         try {
-            for (long number = start.segmentNumber(); number <= range.lastSegmentNumber(); number++) {
-                new SegmentRecovery(context.volume(), salt, number, number == range.lastSegmentNumber())
+            for (long number : range.segmentNumbers()) {
+                new SegmentRecovery(
+                                context.volume(),
+                                salt,
+                                number,
+                                range.tailNumbers().contains(number))
                         .replayRecords(
                                 number == start.segmentNumber() ? start.position() : FileKind.HEADER_BYTES, pass);
             }
@@ -121,16 +124,17 @@ final class LogReplay {
             if (gapPosition == null) {
                 log.setGap(null);
             } else if (!getLastEntry(log).equals(requireNonNull(log.getGap()).lastEntry())) {
-                setGap(log, new SegmentRange(gapPosition, range.lastSegmentNumber()), true);
+                log.setGap(requireNonNull(log.getGap())
+                        .moveStart(gapPosition.segmentNumber(), gapPosition.position(), getLastEntry(log)));
             }
         }
     }
 
-    private void setGap(DiskGroupLog log, SegmentRange range, boolean isRepeatable) {
-        RecordPosition start = range.start();
+    /** An earlier gap keeps its start, so that a later start reads both. */
+    private void addGap(DiskGroupLog log, RecordPosition start, long lastNumber) {
         LogGap previous = log.getGap();
         List<String> fileNames = Stream.of(
-                        LongStream.rangeClosed(start.segmentNumber(), range.lastSegmentNumber())
+                        LongStream.rangeClosed(start.segmentNumber(), lastNumber)
                                 .mapToObj(FileKind.SEGMENT::formatName),
                         context.volume().listFiles().stream()
                                 .filter(name -> FileKind.BULK.matchesName(name)
@@ -139,21 +143,31 @@ final class LogReplay {
                 .flatMap(names -> names)
                 .distinct()
                 .toList();
-        log.setGap(new LogGap(
-                start.segmentNumber(),
-                start.position(),
-                range.lastSegmentNumber(),
-                isRepeatable ? getLastEntry(log) : null,
-                fileNames));
+        log.setGap(
+                previous == null
+                        ? new LogGap(
+                                start.segmentNumber(),
+                                start.position(),
+                                lastNumber,
+                                getLastEntry(log),
+                                fileNames,
+                                List.of(lastNumber))
+                        : new LogGap(
+                                previous.segmentNumber(),
+                                previous.position(),
+                                lastNumber,
+                                previous.lastEntry(),
+                                fileNames,
+                                Stream.concat(previous.tailNumbers().stream(), Stream.of(lastNumber))
+                                        .toList()));
     }
 
     private static LogPosition getLastEntry(DiskGroupLog log) {
         return new LogPosition(log.getTerm(log.getLastIndex()), log.getLastIndex());
     }
 
-    private static boolean extendsEntry(DiskGroupLog log, @Nullable LogPosition entry) {
-        return entry != null
-                && containsEntry(log, entry.index(), entry.term())
+    private static boolean extendsEntry(DiskGroupLog log, LogPosition entry) {
+        return containsEntry(log, entry.index(), entry.term())
                 && (entry.index() == 0 || getLastEntry(log).term() == entry.term());
     }
 
@@ -301,12 +315,17 @@ final class LogReplay {
             }
         }
 
+        /** The records of a second gap were logged without the first one's entries, and so can repeat them. */
         private boolean replacesFilledEntry(RecordHeader header) {
-            Long filledIndex = filledIndexes.get(header.groupId());
-            return filledIndex != null
-                    && (isEntry(header)
-                            ? header.index() <= filledIndex
-                            : header.type() == LogRecord.Type.TRUNCATE_AFTER && header.index() < filledIndex);
+            return isEntry(header)
+                    ? header.index()
+                                    <= requireNonNull(groups.get(header.groupId()))
+                                            .getLog()
+                                            .getLastIndex()
+                            && (!gapPositions.containsKey(header.groupId())
+                                    || header.index() <= filledIndexes.getOrDefault(header.groupId(), 0L))
+                    : header.type() == LogRecord.Type.TRUNCATE_AFTER
+                            && header.index() < filledIndexes.getOrDefault(header.groupId(), 0L);
         }
     }
 }

@@ -260,6 +260,31 @@ class ReadErrorTest {
         assertThat(fixture.readVersions(ROOT)).isEqualTo(VERSIONS);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterStartReadsGapsOfTwoStarts(boolean isPartlyFilled) {
+        fixture.write(ROOT, TestBlocks.createData(10, 1, 7));
+        fixture.finishBackgroundWork();
+        fixture.write(ROOT, TestBlocks.createData(11, 1, 7));
+        fixture.write(ROOT, TestBlocks.createData(12, 1, 7));
+        volume.setReadErrors(FileKind.SEGMENT::matchesName);
+        cutPower();
+        volume.setReadErrors(_ -> false);
+        fixture.append(StoreFixture.OTHER_GROUP_ID, LayerCommand.createWrite(ROOT), TestBlocks.createData(0, 1, 1));
+        if (isPartlyFilled) {
+            fixture.write(ROOT, TestBlocks.createData(11, 1, 7));
+        }
+        fixture.sync();
+        volume.setReadErrors(FileKind.SEGMENT::matchesName);
+        cutPower();
+        volume.setReadErrors(_ -> false);
+
+        cutPower();
+
+        assertThat(fixture.getLog().mayLackEntries()).isFalse();
+        assertThat(fixture.readVersions(ROOT)).isEqualTo(VERSIONS);
+    }
+
     /** Breaks the page with the end of the first block and the start of the second. */
     private void breakSectorOfRun() {
         fixture.createLayer(CHILD, ROOT);
