@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param isTakeoverPending whether the sender, a standby, has had no answer for half of its automatic takeover's period
  * @param lacksPoint whether the sender, a standby, does not store the newest recovery point from which its snapshot descends
  * @param clientHosts the IP addresses of the clients in {@code unguardedWriters}
+ * @param staleClientHosts those of the clients under which the sender, unless it is a standby, has replaced the content
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
  * @param timeMillis the sender's wall clock, which gives the age of the times in {@code timeline}; null without that, and from 0.4.0
  * @param custodyAgeMillis the time since the request that gave the sender its custody, if it remembers that and answers under a confirmed term
@@ -62,6 +63,7 @@ public record PeerReport(
         @Wire(500) @Nullable RecoveryTimeline timeline,
         @Wire(70) boolean lacksPoint,
         @Wire(71) List<String> clientHosts,
+        @Wire(72) List<String> staleClientHosts,
         @Wire(501) @Nullable AbortedFailover abortedFailover,
         @Wire(502) @Nullable Long timeMillis,
         @Wire(503) @Nullable Long custodyAgeMillis) {
@@ -94,6 +96,7 @@ public record PeerReport(
                 timeline,
                 lacksPoint,
                 clientHosts,
+                staleClientHosts,
                 abortedFailover,
                 timeMillis,
                 custodyAgeMillis);

@@ -144,6 +144,7 @@ final class ReleasedBackupFiguresTest {
                 null,
                 false,
                 List.of(),
+                List.of(),
                 null,
                 null,
                 null);

@@ -335,6 +335,47 @@ final class StaleClientsTest {
     }
 
     @Test
+    void survivorsClientFollowsAPlannedFailoverToTheSideThatStoodDown() {
+        splitWithClients("192.0.2.2", true);
+        south.clearAttachments(GROUP_NAME);
+
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.2", "").writeByte(0)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientCannotFollowAPlannedFailoverOntoRestoredContent(boolean isRestoredFirst) {
+        JobTarget backup = createBackup();
+        attachMirroredClient();
+        if (isRestoredFirst) {
+            completeJob(north, JobAction.RESTORE_IN_PLACE, backup);
+            pair.awaitMirrored();
+        }
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        if (!isRestoredFirst) {
+            pair.awaitMirrored(south, GROUP_NAME);
+            completeJob(south, JobAction.RESTORE_IN_PLACE, backup);
+        }
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(new ClientConnection(south, 0, "192.0.2.2", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    void standbyHearsOfAClientWhileTheMirrorIsPaused() {
+        pair.runJob(north, JobAction.PAUSE_MIRROR);
+        pair.scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        pair.scheduler.runFor(Duration.ofSeconds(6));
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);
 

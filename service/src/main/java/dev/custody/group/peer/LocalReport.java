@@ -124,7 +124,8 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 isTakeoverPending(),
                 includesHosts ? state.getTimelines().findLatest() : null,
                 state.getCustody().current().isStandby() && state.getPoints().lacksNewestAncestor(),
-                mirror.getPeerClients().listClientHosts(),
+                mirror.getPeerClients().reportClientHosts(),
+                mirror.getPeerClients().listStaleClientHosts(),
                 includesHosts
                         ? state.getRequests()
                                 .findAbortedFailover(context.getLoop().getWallClockMillis())

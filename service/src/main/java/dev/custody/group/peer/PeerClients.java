@@ -1,9 +1,9 @@
 package dev.custody.group.peer;
 
 import dev.custody.group.primary.PrimaryContext;
-import dev.custody.group.state.ExternalClients;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
+import dev.custody.group.state.PeerHosts;
 import dev.custody.group.state.UnguardedWriters;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.FeatureLevels;
@@ -18,6 +18,7 @@ final class PeerClients {
     private final PrimaryContext context;
     private final LongSupplier measureAgeMillis;
     private boolean hasReportedClients;
+    private List<String> reportedHosts = List.of();
 
     /** {@code measureAgeMillis} gives the age of the oldest write that the standby lacks, or 0. */
     PeerClients(PrimaryContext context, LongSupplier measureAgeMillis) {
@@ -32,10 +33,15 @@ final class PeerClients {
         return clients;
     }
 
-    /** An attach waits for the next report, so that a tool's short connection costs no exchange. The end of the last entry does not wait. */
+    /** It is polled, so a tool's short connection seldom costs an exchange. A new host and the end of the last entry need one. */
     boolean takeReportRequest() {
         boolean isOutdated = hasReportedClients && listClients().isEmpty();
         hasReportedClients &= !isOutdated;
+        List<String> hosts = listClientHosts();
+        if (!reportedHosts.containsAll(hosts) && context.hasFeatureLevel(FeatureLevels.SECOND)) {
+            reportedHosts = hosts;
+            return true;
+        }
         return isOutdated;
     }
 
@@ -62,33 +68,47 @@ final class PeerClients {
         }
     }
 
-    /** Returns {@link PeerReport#clientHosts}. */
-    List<String> listClientHosts() {
+    /** Returns {@link PeerReport#clientHosts} for a report that is about to be sent. */
+    List<String> reportClientHosts() {
+        reportedHosts = listClientHosts();
+        return reportedHosts;
+    }
+
+    List<String> listStaleClientHosts() {
         GroupState state = context.getCommitted();
-        return state.getUnguardedWriters()
-                .listClientHosts(
+        return state.getCustody().current().isStandby()
+                ? List.of()
+                : state.getUnguardedWriters().listStaleClientHosts();
+    }
+
+    private List<String> listClientHosts() {
+        GroupState state = context.getCommitted();
+        UnguardedWriters writers = state.getUnguardedWriters();
+        return writers.isEmpty()
+                ? List.of()
+                : writers.listClientHosts(
                         state.getCustody().current().isStandby() ? Long.MIN_VALUE : computeMirroredUntilMillis());
     }
 
-    /** An address is added only in a split: after a planned failover, the peer's clients know this region's content. */
+    /** A standby follows the peer's content, so only the peer's stale clients stay fenced there. */
     private void recordPeerHosts(PeerReport report) {
         GroupState state = context.getProposed();
-        ExternalClients clients = state.getExternalClients();
-        List<String> knownHosts = clients.listPeerHosts();
-        boolean isSplit = state.getCustody().needsResync(state.getChain().listSnapshotIds());
-        List<String> hosts = report.clientHosts().stream()
-                .filter(host -> isSplit || knownHosts.contains(host))
-                .toList();
-        if (hosts.equals(knownHosts)) {
+        PeerHosts known = state.getExternalClients().getPeerHosts();
+        if (report.clientHosts().isEmpty() && known.all().isEmpty()) {
             return;
         }
-        List<String> ownHosts = state.getUnguardedWriters().listClientHosts(Long.MIN_VALUE);
-        context.propose(new GroupCommand.RecordPeerHosts(
-                hosts,
-                hosts.stream()
-                        .filter(host ->
-                                knownHosts.contains(host) ? clients.isPeerHostAdmitted(host) : ownHosts.contains(host))
-                        .toList()));
+        boolean isSplit = state.getCustody().needsResync(state.getChain().listSnapshotIds());
+        boolean keepsFences = !state.getCustody().current().isStandby()
+                || report.record().custody().isStandby();
+        PeerHosts hosts = known.applyReport(
+                report.clientHosts(),
+                host -> isSplit
+                        || report.staleClientHosts().contains(host)
+                        || (keepsFences && known.fenced().contains(host)),
+                state.getUnguardedWriters().listClientHosts(Long.MIN_VALUE));
+        if (!hosts.equals(known)) {
+            context.propose(new GroupCommand.RecordPeerHosts(hosts));
+        }
     }
 
     private long computeMirroredUntilMillis() {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,31 +49,23 @@ public final class ExternalClients {
     @Stored("unconfirmedEpoch")
     private @Nullable Long unconfirmedEpoch;
 
-    /** The IP addresses from which clients of {@code GROUP/DISK} used the other side of a split, while the peer has their entries. */
     @Stored("peerHosts")
-    private List<String> peerHosts = List.of();
+    private PeerHosts peerHosts = PeerHosts.NONE;
 
-    /** Those that an operator has cleared, or from which a client of this side may reconnect. */
-    @Stored("admittedPeerHosts")
-    private List<String> admittedPeerHosts = List.of();
-
-    public List<String> listPeerHosts() {
+    public PeerHosts getPeerHosts() {
         return peerHosts;
     }
 
-    public boolean isPeerHostAdmitted(String host) {
-        return admittedPeerHosts.contains(host);
-    }
-
-    /** Returns whether {@code client} may have followed its address from the other side of a split. */
+    /** Returns whether {@code client} may have followed its address from other content in the peer region. */
     boolean mayComeFromPeer(ExternalClient client) {
-        return !peerHosts.isEmpty()
-                && client.epoch() == null
-                && streamFencedPeerHosts().anyMatch(client::hasHost);
+        return client.epoch() == null
+                && !peerHosts.fenced().isEmpty()
+                && peerHosts.fenced().stream().anyMatch(client::hasHost);
     }
 
-    private Stream<String> streamFencedPeerHosts() {
-        return peerHosts.stream().filter(host -> !isPeerHostAdmitted(host));
+    /** Call it when the content is replaced by other than the peer's. */
+    void fencePeerHosts() {
+        peerHosts = peerHosts.fenceAll();
     }
 
     public long getResumedTerm() {
@@ -138,8 +129,9 @@ public final class ExternalClients {
             clients.add(
                     "any unmanaged client (all replicas have restarted, and the peer has not confirmed that they are not old media)");
         }
-        streamFencedPeerHosts()
-                .forEach(host -> clients.add(host + " (without @EPOCH; it used the other side of a split)"));
+        peerHosts
+                .fenced()
+                .forEach(host -> clients.add(host + " (without @EPOCH; it used other content in the peer region)"));
         if (layout != null) {
             replacedWriters.forEach(writer -> clients.add("%s (disk %s, which another client has written since)"
                     .formatted(writer.identity(), layout.diskNames().get(writer.diskNumber()))));
@@ -177,12 +169,9 @@ public final class ExternalClients {
                 resumedTerm = term;
                 unconfirmedEpoch = needsConfirmation ? epoch : null;
             }
-            case GroupCommand.RecordPeerHosts(List<String> hosts, List<String> admittedHosts) -> {
-                peerHosts = hosts;
-                admittedPeerHosts = admittedHosts;
-            }
+            case GroupCommand.RecordPeerHosts(PeerHosts hosts) -> peerHosts = hosts;
             case GroupCommand.ClearFencedClients _ -> {
-                admittedPeerHosts = peerHosts;
+                peerHosts = peerHosts.admitFenced();
                 replacedWriters.clear();
                 unconfirmedEpoch = null;
             }

@@ -158,11 +158,8 @@ public sealed interface GroupCommand {
             @Stored("term") long term,
             @Stored("needsConfirmation") boolean needsConfirmation) implements ExternalClientCommand {}
 
-    /** The IP addresses of the other side's clients in a split. Those in {@code admittedHosts} may write all the same. */
     @Stored("RecordPeerHosts")
-    record RecordPeerHosts(
-            @Stored("hosts") List<String> hosts,
-            @Stored("admittedHosts") List<String> admittedHosts) implements ExternalClientCommand {}
+    record RecordPeerHosts(@Stored("hosts") PeerHosts hosts) implements ExternalClientCommand {}
 
     @Stored("ClearFencedClients")
     record ClearFencedClients() implements ExternalClientCommand {}

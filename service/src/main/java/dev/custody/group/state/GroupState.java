@@ -356,7 +356,7 @@ public final class GroupState {
         return attachment.handoverConnectionId() == null && isClientFenced(attachment.diskNumber(), client);
     }
 
-    /** Returns whether {@code client} may be a server that another one has replaced, or that used the other side of a split. */
+    /** Returns whether {@code client} may be a server that another one has replaced, or that used other content in the peer region. */
     public boolean isClientFenced(int diskNumber, @Nullable ExternalClient client) {
         return client != null
                 && externalClients != null
@@ -587,6 +587,9 @@ public final class GroupState {
         if (isContentReplacedBy(command)) {
             removedDisks.forgetRemovals();
             getExternalClients().forgetDisks();
+            if (!(command instanceof GroupCommand.TakeOver)) {
+                getExternalClients().fencePeerHosts();
+            }
         }
         if (command instanceof GroupCommand.TakeOver) {
             unguardedWriters.recordTakeover(findPeerClientsAtTakeover());

@@ -107,6 +107,16 @@ public final class UnguardedWriters {
                 .toList();
     }
 
+    public List<String> listStaleClientHosts() {
+        return staleConnectionIds.stream()
+                .map(descriptions::get)
+                .filter(description -> !UnguardedWriter.isLocal(description))
+                .flatMap(UnguardedWriter::parseHost)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     private Stream<String> streamNetworkClients(long mirroredUntilMillis) {
         Map<Long, Long> abortMillis = requireNonNullElse(abortMillisByConnectionId, Map.of());
         return descriptions.keySet().stream()
@@ -142,6 +152,10 @@ public final class UnguardedWriters {
 
     public String getDescription(long connectionId) {
         return requireNonNull(descriptions.get(connectionId));
+    }
+
+    public boolean isEmpty() {
+        return descriptions.isEmpty();
     }
 
     public boolean containsWriter(long connectionId) {
