@@ -6,12 +6,15 @@ import static dev.custody.model.ServerAction.DECLARE_HANDOVER;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.gateway.ExportName;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.ServerAction;
 import dev.custody.model.ServerSpec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -51,6 +54,66 @@ final class HandoverTargetsTest {
 
         assertThat(connectGuest(0, "@1/7").countWritableDisks()).isEqualTo(2);
         assertThat(declareHandover(1, 7L)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sourceWithTheTargetsNumberAttachesAnotherDisk(boolean isCancelled) {
+        connectDisk(0, "@1/7");
+        assertThat(declareHandover(1, 7L)).isNull();
+        if (isCancelled) {
+            assertThat(migrations.changeServer(CANCEL_HANDOVER, null)).isNull();
+        }
+        assertThat(declareHandover(1, 7L)).isNull();
+
+        assertThat(connectGuest(0, "@1/7").countWritableDisks()).isEqualTo(2);
+
+        assertThat(connectGuest(1, "@1/7").isConnected()).isTrue();
+        assertThat(migrations.changeServer(COMPLETE_HANDOVER, null)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void completionFencesTheSourcesNumberOnADiskWithoutATarget(boolean isDeclared) {
+        connectGuest(0, "@1/7");
+        declareHandover(1, isDeclared ? 8L : null);
+        connectGuest(1, "@1/8").closeConnections();
+
+        assertThat(connectDisk(1, "@1/8").writeByte(0)).isNull();
+
+        assertThat(migrations.readServer().handover().phase()).isEqualTo(Phase.COMPLETED);
+        assertThat(connectLogDisk(0, "@1/7").isAttached()).isFalse();
+        assertThat(connectLogDisk(1, "@1/8").writeByte(0)).isNull();
+    }
+
+    @Test
+    void completionFencesTheSourceOnADiskThatWasAddedMeanwhile() {
+        connectGuest(0, "@1/7");
+        declareHandover(1, 8L);
+        GuestConnections target = connectGuest(1, "@1/8");
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        List<DiskSpec> disks = new ArrayList<>(spec.listDisks());
+        disks.add(new DiskSpec("added", 4096));
+        var server = new ServerSpec(spec.servers().getFirst().name(), 1, null, Map.of(), Map.of(), disks);
+        north.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+        var source = new ClientConnection(north, 0, "192.0.2.1", null, ExportName.parseName(GROUP_NAME + "/added@1/7"));
+        assertThat(source.writeByte(0)).isNull();
+
+        assertThat(target.countWritableDisks()).isEqualTo(2);
+
+        assertThat(source.writeByte(0)).isNotNull();
+    }
+
+    @Test
+    void completionIgnoresTheNumberOfAToolThatPrecededTheTarget() {
+        connectGuest(0, "@1/7");
+        declareHandover(1, null);
+        connectDisk(1, "@1/9").sendDisconnect();
+
+        assertThat(connectDisk(1, "@1/8").writeByte(0)).isNull();
+
+        assertThat(connectLogDisk(1, "@1/8").writeByte(0)).isNull();
     }
 
     @Test
@@ -239,6 +302,11 @@ final class HandoverTargetsTest {
 
     private ClientConnection connectDisk(int nodeIndex, String suffix) {
         return new ClientConnection(north, nodeIndex, "192.0.2.1", suffix);
+    }
+
+    private ClientConnection connectLogDisk(int nodeIndex, String suffix) {
+        return new ClientConnection(
+                north, nodeIndex, "192.0.2.1", null, ExportName.parseName(GROUP_NAME + "/log" + suffix));
     }
 
     private GuestConnections connectGuest(int nodeIndex, String suffix) {

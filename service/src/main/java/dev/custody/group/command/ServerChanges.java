@@ -162,9 +162,8 @@ public record ServerChanges(PrimaryContext context, ServerControl servers, HeldM
             return "an instance number needs release 0.5.0 on all nodes of both regions";
         }
         // The declaration cancels a pending handover, which fences the number of that one's target.
-        Long pendingNumber =
-                latest == null || latest.guard() == null ? null : latest.guard().instanceNumber();
         DiskOwners owners = context.getProposed().getOwners();
+        Long pendingNumber = latest == null ? null : latest.findExclusiveTargetNumber(owners);
         boolean isUsable = server.listDiskNames().stream()
                 .map(getLayout().diskNames()::indexOf)
                 .allMatch(diskNumber -> owners.canClaimDisk(diskNumber, number)

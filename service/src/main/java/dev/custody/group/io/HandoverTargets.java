@@ -93,12 +93,12 @@ public final class HandoverTargets {
                 && state.isClientFenced(attachment.diskNumber(), attachment.client());
     }
 
-    /** Returns whether {@code instanceNumber} is that of a pending handover's target, which takes the disk only at the fence. */
+    /** Returns whether {@code instanceNumber} is only that of a pending handover's target, which takes the disk only at the fence. */
     boolean isTargetNumber(int diskNumber, long instanceNumber) {
         Handover handover = context.getProposed().getHandovers().findPendingHandover(diskNumber);
         return handover != null
-                && handover.guard() != null
-                && Objects.equals(handover.guard().instanceNumber(), instanceNumber);
+                && Objects.equals(
+                        handover.findExclusiveTargetNumber(context.getProposed().getOwners()), instanceNumber);
     }
 
     /** Asks the gateways, ends the admissions whose connections have closed, and passes the answers to {@code callback}. */

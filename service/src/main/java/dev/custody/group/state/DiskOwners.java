@@ -102,8 +102,11 @@ public final class DiskOwners {
 
     /** Returns whether the external instance {@code instanceNumber} owns the disk, or can claim it. */
     public boolean acceptsInstance(int diskNumber, long instanceNumber) {
-        return canClaimDisk(diskNumber, instanceNumber)
-                || Objects.equals(instanceNumbers.get(diskNumber), instanceNumber);
+        return canClaimDisk(diskNumber, instanceNumber) || isOwner(diskNumber, instanceNumber);
+    }
+
+    boolean isOwner(int diskNumber, long instanceNumber) {
+        return Objects.equals(instanceNumbers.get(diskNumber), instanceNumber);
     }
 
     /** An instance from before a recovery may have cached writes that the disk has lost, so it no longer owns the disk. */

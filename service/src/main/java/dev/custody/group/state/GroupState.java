@@ -666,7 +666,7 @@ public final class GroupState {
             case GroupCommand.HandoverCommand handoverCommand -> handovers.apply(index, handoverCommand, this);
             case GroupCommand.ClaimDisk claim -> {
                 owners.claimDisk(claim);
-                handovers.recordNewOwner(index, List.of(claim.diskNumber()), owners);
+                handovers.recordClaim(index, claim, owners);
             }
             case GroupCommand.AssignDisks assignment -> {
                 assignDisks(assignment);

@@ -92,6 +92,14 @@ public record Handover(
         return target != null && connectionId != null && target.connectionId() == connectionId;
     }
 
+    /** Returns the guard's instance number, or null if the source has it too, and so owns one of the disks with it. */
+    public @Nullable Long findExclusiveTargetNumber(DiskOwners owners) {
+        Long number = guard == null ? null : guard.instanceNumber();
+        return number == null || diskNumbers.stream().anyMatch(diskNumber -> owners.isOwner(diskNumber, number))
+                ? null
+                : number;
+    }
+
     Handover addTarget(int diskNumber, Target target) {
         Map<Integer, Target> newTargets = new TreeMap<>(targets);
         newTargets.put(diskNumber, target);

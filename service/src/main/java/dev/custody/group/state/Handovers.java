@@ -135,6 +135,16 @@ public final class Handovers {
                 index, findPendingHandover(diskNumber), "another instance has taken one of the disks", owners));
     }
 
+    /** A source that has the target's number may attach another of its disks while the handover is pending. */
+    void recordClaim(long index, GroupCommand.ClaimDisk claim, DiskOwners owners) {
+        Handover handover = findPendingHandover(claim.diskNumber());
+        if (handover != null
+                && (handover.guard() == null
+                        || !Objects.equals(handover.guard().instanceNumber(), claim.instanceNumber()))) {
+            recordNewOwner(index, List.of(claim.diskNumber()), owners);
+        }
+    }
+
     void recordSpecChange(long index, @Nullable Layout previousLayout, @Nullable Layout layout, DiskOwners owners) {
         for (Handover handover : listHandovers()) {
             String name = handover.serverName();
@@ -187,6 +197,13 @@ public final class Handovers {
                 state.getOwners().claimDisk(new GroupCommand.ClaimDisk(diskNumber, target.instanceNumber()));
             }
         });
+        if (handover.guard() != null) {
+            handover.targets().values().stream()
+                    .map(Handover.Target::instanceNumber)
+                    .filter(Objects::nonNull)
+                    .max(Long::compare)
+                    .ifPresent(number -> claimRemainingDisks(handover, number, state));
+        }
         Handover.Instances instances = handover.instances();
         if (instances != null && handover.status().kind() == HandoverStatus.Kind.LIVE) {
             state.assignDisks(new GroupCommand.AssignDisks(
@@ -199,11 +216,23 @@ public final class Handovers {
         handovers.put(handover.serverName(), handover.endWithPhase(Phase.COMPLETED, ""));
     }
 
+    /** The source could otherwise reconnect to a disk that has no target connection, or that was added after the declaration. */
+    private static void claimRemainingDisks(Handover handover, long instanceNumber, GroupState state) {
+        Layout layout = requireNonNull(state.getChain().getLayout());
+        for (String diskName :
+                requireNonNull(layout.spec().findServer(handover.serverName())).listDiskNames()) {
+            int diskNumber = layout.diskNames().indexOf(diskName);
+            if (!handover.targets().containsKey(diskNumber)
+                    && state.getOwners().canClaimDisk(diskNumber, instanceNumber)) {
+                state.getOwners().claimDisk(new GroupCommand.ClaimDisk(diskNumber, instanceNumber));
+            }
+        }
+    }
+
     /** Also fences the target of a handover that has expired without doing so. */
     private void cancelIfPending(long index, @Nullable Handover handover, String reason, DiskOwners owners) {
         if (handover != null && (handover.hasPhase(Phase.PENDING) || handover.guard() != null)) {
-            Long targetNumber =
-                    handover.guard() == null ? null : handover.guard().instanceNumber();
+            Long targetNumber = handover.findExclusiveTargetNumber(owners);
             if (targetNumber != null) {
                 handover.diskNumbers().forEach(diskNumber -> owners.fenceInstanceNumber(diskNumber, targetNumber));
             }
