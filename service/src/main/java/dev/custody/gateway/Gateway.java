@@ -63,9 +63,9 @@ public final class Gateway {
         this.gatewayId = loop.getRandom().nextLong();
     }
 
-    /** Attaches a client without a certificate. */
+    /** Attaches a client within this process. It has an identity only if {@code clientAddress} is HOST:PORT. */
     public void attachDisk(ExportName export, String clientAddress, Consumer<AttachResult> callback) {
-        attachDisk(export, clientAddress, null, callback);
+        attachClient(export, clientAddress, formatIdentity(clientAddress, null), callback);
     }
 
     /** The group's log lists a client of {@code GROUP/DISK} from before its attach is answered until {@link DiskHandle#closeHandle}. */
@@ -74,6 +74,14 @@ public final class Gateway {
             String clientAddress,
             @Nullable String certificateSubject,
             Consumer<AttachResult> callback) {
+        // The client of a Unix socket runs on this node's host.
+        String identity =
+                requireNonNullElse(formatIdentity(clientAddress, certificateSubject), "socket of " + nodeName);
+        attachClient(export, clientAddress, identity, callback);
+    }
+
+    private void attachClient(
+            ExportName export, String clientAddress, @Nullable String clientIdentity, Consumer<AttachResult> callback) {
         if (!export.isWritable()) {
             attachIfKnown(export, clientAddress, null, null, callback);
             return;
@@ -83,7 +91,7 @@ public final class Gateway {
                 ? null
                 : new UnguardedWriter(
                         connectionId, clientAddress + UnguardedWriter.formatDiskSuffix(export.diskName()));
-        String identity = export.instanceNumber() == null ? formatIdentity(clientAddress, certificateSubject) : null;
+        String identity = export.instanceNumber() == null ? clientIdentity : null;
         var connection = new GroupRequest.Connection(
                 nodeName,
                 connectionId,

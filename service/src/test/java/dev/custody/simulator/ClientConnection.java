@@ -11,6 +11,9 @@ import java.util.function.Consumer;
 
 /** One connection from an IP address to the disk {@code data} of {@link PairFixture#GROUP_NAME}. */
 final class ClientConnection {
+    /** Replaces the IP address for a client of the node's Unix socket. */
+    static final String UNIX_SOCKET = "local";
+
     private final Site site;
     private final SimulatedNode.NodeProcess process;
     private final AttachResult result;
@@ -32,8 +35,8 @@ final class ClientConnection {
     ClientConnection(Site site, int nodeIndex, String host, String certificateSubject, ExportName export) {
         this.site = site;
         process = site.region().listNodes().get(nodeIndex).getProcess();
-        result = awaitCallback(
-                callback -> process.gateway().attachDisk(export, host + ":4711", certificateSubject, callback));
+        String address = host.equals(UNIX_SOCKET) ? host : host + ":4711";
+        result = awaitCallback(callback -> process.gateway().attachDisk(export, address, certificateSubject, callback));
     }
 
     boolean isAttached() {

@@ -61,6 +61,41 @@ final class ReplacedServerTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {SECOND_HOST, ClientConnection.UNIX_SOCKET})
+    void fencesAReplacedServerOfAUnixSocket(String successorHost) {
+        connectAndWrite(0, ClientConnection.UNIX_SOCKET, "@1").closeSocket();
+        connectAndWrite(0, ClientConnection.UNIX_SOCKET, "@1");
+        connectAndWrite(1, successorHost, "@1");
+
+        assertThat(new ClientConnection(north, 0, ClientConnection.UNIX_SOCKET, "@1").writeByte(0))
+                .isEqualTo(DiskError.STALE_CLIENTS);
+
+        connectAndWrite(1, successorHost, "@1");
+    }
+
+    @Test
+    void disconnectOfAToolDoesNotAdmitTheReplacedServerOfItsHost() {
+        assertThat(writeAfterReadingConnectionAndSuccessor()).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a tool on the host of a paused server sends the same requests from the same address",
+            withExceptions = AssertionError.class)
+    void admitsAServerThatSentDisconnectOnAConnectionWithoutWrites() {
+        assertThat(writeAfterReadingConnectionAndSuccessor()).isNull();
+    }
+
+    private DiskError writeAfterReadingConnectionAndSuccessor() {
+        connectAndWrite(0, FIRST_HOST, "@1").closeSocket();
+        var reader = new ClientConnection(north, 0, FIRST_HOST, "@1");
+        reader.readByte(0);
+        reader.sendDisconnect();
+        connectAndWrite(1, SECOND_HOST, "@1").sendDisconnect();
+        return new ClientConnection(north, 0, FIRST_HOST, "@1").writeByte(0);
+    }
+
     @Test
     void replacedServerCannotTakeItsSuccessorsHandover() {
         connectAndWrite(0, FIRST_HOST, "@1");

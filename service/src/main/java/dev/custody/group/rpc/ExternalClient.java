@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A writable connection of a client that Custody does not manage.
  *
- * @param identity the client's IP address and certificate subject; null if an instance number identifies it, or it has no IP address
+ * @param identity the client's IP address and certificate subject, or the node whose Unix socket it uses; null if an instance number identifies it
  * @param epoch that of its export name
  * @param isStale whether its writes were refused when it attached. It then never writes, also after a clear
  * @param rivalConnectionId the disk's writing connection, if that was open when this client returned after a fenced write
