@@ -65,7 +65,7 @@ record LibvirtLaunch(LibvirtTemplate template, ServerInstance instance, QemuMoni
                 gatewayLink,
                 monitor.socket(),
                 template.hasSerialPort() ? null : workingDirectory,
-                template.bootsFromDisk()));
+                template.findDiskBootIndex()));
         arguments.addAll(List.of(
                 "-chardev", "file,id=custody-liveness,path=" + QemuArguments.escapePath(resolveFile(LIVENESS_FILE))));
         if (isIncoming) {

@@ -7,8 +7,10 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import javax.xml.XMLConstants;
@@ -22,6 +24,7 @@ import javax.xml.transform.stream.StreamResult;
 import org.w3c.dom.Document;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
+import org.w3c.dom.NodeList;
 import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.DefaultHandler;
@@ -53,10 +56,25 @@ public record LibvirtTemplate(String xml) {
                         !listDevices(document.getDocumentElement(), name).isEmpty());
     }
 
-    /** Returns whether the template leaves the first position in the boot order to a disk. */
-    boolean bootsFromDisk() {
-        Node firstBoot = parseXml(xml).getElementsByTagName("boot").item(0);
-        return firstBoot == null || ((Element) firstBoot).getAttribute("dev").equals("hd");
+    /** Returns the position of the boot device "hd", or else the lowest one that no device has. The first position is 1. */
+    int findDiskBootIndex() {
+        NodeList boots = parseXml(xml).getElementsByTagName("boot");
+        Set<String> usedIndexes = new HashSet<>();
+        for (int index = 0; index < boots.getLength(); index++) {
+            var boot = (Element) boots.item(index);
+            if (boot.getAttribute("dev").equals("hd")) {
+                return index + 1;
+            }
+            usedIndexes.add(
+                    boot.hasAttribute("order")
+                            ? boot.getAttribute("order").replaceFirst("^[\\s+0]+", "")
+                            : Integer.toString(index + 1));
+        }
+        int bootIndex = 1;
+        while (usedIndexes.contains(Integer.toString(bootIndex))) {
+            bootIndex++;
+        }
+        return bootIndex;
     }
 
     /** The UUID and the missing MAC addresses derive from the domain's name, so the guest has the same ones on every host. */

@@ -73,7 +73,7 @@ final class QemuArguments {
             Path gatewaySocket,
             Path monitorSocket,
             @Nullable Path consoleDirectory,
-            boolean bootsFromDisk) {
+            int firstDiskBootIndex) {
         List<String> arguments = new ArrayList<>(createMonitor(monitorSocket));
         arguments.addAll(createMonitor(QemuTransferControl.getSocket(monitorSocket)));
         if (consoleDirectory != null) {
@@ -85,7 +85,7 @@ final class QemuArguments {
                 gateway,
                 gatewaySocket,
                 MAX_LIBVIRT_ROOT_BUS_DISK_COUNT,
-                diskIndex -> diskIndex == 0 && bootsFromDisk ? 1 : LATE_BOOT_INDEX + diskIndex,
+                diskIndex -> diskIndex == 0 ? firstDiskBootIndex : LATE_BOOT_INDEX + diskIndex,
                 ObjectNode::toString));
         return arguments;
     }

@@ -57,19 +57,30 @@ class LibvirtTemplateTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-        # bootElements                           | bootsFromDisk | expectedDevices
-        ''                                       | true          | fd
-        <boot dev="hd"/><boot dev="network"/>    | true          | fd network
-        <boot dev="cdrom"/><boot dev="hd"/>      | false         | cdrom fd
+        # bootElements                           | diskBootIndex | expectedDevices
+        ''                                       | 1             | fd
+        <boot dev="hd"/><boot dev="network"/>    | 1             | fd network
+        <boot dev="cdrom"/><boot dev="hd"/>      | 2             | cdrom fd
+        <boot dev="cdrom"/>                      | 2             | cdrom
         """)
-    void givesNoBootIndexToTheTemplatesDisks(String bootElements, boolean bootsFromDisk, String expectedDevices) {
+    void givesNoBootIndexToTheTemplatesDisks(String bootElements, int diskBootIndex, String expectedDevices) {
         var template = new LibvirtTemplate("<domain><os>%s</os></domain>".formatted(bootElements));
 
         String domain = template.createDomain(createInstance("db"), MACHINE, List.of());
 
-        assertThat(template.bootsFromDisk()).isEqualTo(bootsFromDisk);
+        assertThat(template.findDiskBootIndex()).isEqualTo(diskBootIndex);
         assertThat(Pattern.compile("dev=\"(\\w+)\"").matcher(domain).results().map(match -> match.group(1)))
                 .containsExactly(expectedDevices.split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 3, 1", "3, 1, 2", "01, 2, 3"})
+    void givesTheServersDiskTheLowestUnusedBootOrder(String diskOrder, String interfaceOrder, int expectedIndex) {
+        var template = new LibvirtTemplate(
+                "<domain><os/><devices><disk><boot order='%s'/></disk><interface><boot order='%s'/></interface></devices></domain>"
+                        .formatted(diskOrder, interfaceOrder));
+
+        assertThat(template.findDiskBootIndex()).isEqualTo(expectedIndex);
     }
 
     private static List<String> listIdentifiers(String serverName) {
