@@ -7,11 +7,13 @@ import dev.custody.servers.ServerInstance;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +31,17 @@ public final class ProcessCommands implements HostCommands {
 
     private static final int MAX_OUTPUT_BYTES = 200;
     private static final Pattern LINE_BREAKS = Pattern.compile("[\\p{Cc}\\s]+");
+
+    /** Runs its arguments, and kills its process group at the end of stdin, which is when the node has died. */
+    private static final String HOOK_SUPERVISOR_SCRIPT = """
+            exec 3<&0 </dev/null
+            { read -r -u 3; kill -KILL 0; } &
+            disown
+            (exec -- "$@" 3<&-)
+            exit_code=$?
+            kill -KILL $!
+            exit $exit_code
+            """;
 
     private final Path dataDirectory;
     private final String region;
@@ -65,7 +78,8 @@ public final class ProcessCommands implements HostCommands {
         return probe == null
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : startCommand(
-                        probe,
+                        new ProcessBuilder(probe.command()).redirectInput(new File("/dev/null")),
+                        probe.timeout(),
                         new ProcessRecordStore(dataDirectory).getWorkingDirectory(instance),
                         () -> ServerEnvironment.createProbeVariables(instance, server, region),
                         probePermits);
@@ -109,11 +123,25 @@ public final class ProcessCommands implements HostCommands {
                 ? CompletableFuture.completedFuture(
                         Optional.of("the configuration of the group's primary no longer defines it"))
                 : startCommand(
-                        hook, dataDirectory, () -> ServerEnvironment.createHookVariables(event, region), hookPermits);
+                        createHookBuilder(hook),
+                        hook.timeout(),
+                        dataDirectory,
+                        () -> ServerEnvironment.createHookVariables(event, region),
+                        hookPermits);
+    }
+
+    /** A run that outlasts its primary could undo a later one. timeout(1) leads a new process group, and kills it even if this node is paused. */
+    private static ProcessBuilder createHookBuilder(CommandDefinition hook) {
+        String timeoutSeconds = BigDecimal.valueOf(hook.timeout().toMillis(), 3).toPlainString();
+        List<String> command = new ArrayList<>(List.of(
+                "timeout", "--signal=KILL", timeoutSeconds, "bash", "-c", HOOK_SUPERVISOR_SCRIPT, "custody-hook"));
+        command.addAll(hook.command());
+        return new ProcessBuilder(command);
     }
 
     private static CompletableFuture<Optional<String>> startCommand(
-            CommandDefinition definition,
+            ProcessBuilder builder,
+            Duration timeout,
             Path workingDirectory,
             Supplier<Map<String, String>> variables,
             Semaphore permits) {
@@ -122,7 +150,7 @@ public final class ProcessCommands implements HostCommands {
             permits.acquireUninterruptibly();
             try {
                 if (!result.isDone()) {
-                    result.complete(runCommand(definition, workingDirectory, variables.get(), result));
+                    result.complete(runCommand(builder, timeout, workingDirectory, variables.get(), result));
                 }
             } catch (IOException | InterruptedException | RuntimeException exception) {
                 result.complete(Optional.of(exception.toString()));
@@ -135,25 +163,26 @@ public final class ProcessCommands implements HostCommands {
 
     /** The output goes to a file, because a daemon that the command leaves behind would keep a pipe open. */
     private static Optional<String> runCommand(
-            CommandDefinition definition,
+            ProcessBuilder builder,
+            Duration timeout,
             Path workingDirectory,
             Map<String, String> variables,
             CompletableFuture<?> result)
             throws IOException, InterruptedException {
         Path outputFile = createOutputFile();
         try {
-            ProcessBuilder builder = new ProcessBuilder(definition.command())
-                    .directory(workingDirectory.toFile())
-                    .redirectInput(new File("/dev/null"))
+            builder.directory(workingDirectory.toFile())
                     .redirectOutput(outputFile.toFile())
                     .redirectErrorStream(true);
             builder.environment().keySet().removeIf(name -> name.startsWith(ServerEnvironment.PREFIX));
             builder.environment().putAll(variables);
+            long startNanos = System.nanoTime();
             Process process = builder.start();
             result.whenCompleteAsync((_, _) -> killIfAlive(process), Thread::startVirtualThread);
-            if (!process.waitFor(definition.timeout())) {
-                return Optional.of("killed after "
-                        + Units.formatExactDuration(definition.timeout().toMillis()) + formatOutput(outputFile));
+            if (!process.waitFor(timeout)
+                    || (process.exitValue() != 0 && System.nanoTime() - startNanos >= timeout.toNanos())) {
+                return Optional.of(
+                        "killed after " + Units.formatExactDuration(timeout.toMillis()) + formatOutput(outputFile));
             }
             return process.exitValue() == 0
                     ? Optional.empty()
