@@ -227,6 +227,9 @@ public final class Shard {
             // A standby too must learn that its peer has been replaced, and the replacement that the name is in use.
             if (placement == null && peer.custody().epoch() > 0) {
                 context.catalog().requestPlacement(query.groupName());
+                if (!peer.custody().isStandby()) {
+                    services.outages().recordUnplacedGroup(query.groupId());
+                }
             }
         }
     }

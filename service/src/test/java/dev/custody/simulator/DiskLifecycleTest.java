@@ -35,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Removes the last disk of a group, and creates disks from its backup. */
 final class DiskLifecycleTest {
@@ -161,6 +162,21 @@ final class DiskLifecycleTest {
         Arrays.fill(expected, 0, Blocks.BLOCK_BYTES, (byte) 0);
         new ModelDisk(south, new ExportName(GROUP_NAME, "x", null, null), expected).checkAll();
         openKeptDisk(south, kept.copyContent()).checkAll();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a new group's disks are writable above their backups, so it takes no snapshot",
+            withExceptions = AssertionError.class)
+    void newGroupKeepsTheRpoOfItsEmptyDiskDuringTheCopyOfAnother() {
+        disk.writeDenseRange(0, DISK_BYTES / 2);
+        var source = new DiskSource(removeDisk(), REMOVED_NAME);
+        blockCopies(true);
+        north.region().placeGroup("new");
+        applySpec(north, createSpec("new", KEPT_NAME, "x"), Map.of("x", source));
+        pair.scheduler.runFor(Duration.ofSeconds(70));
+
+        assertThat(north.awaitStatus("new").rpoSuspension()).isNull();
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.custody.model.Protection;
 import dev.custody.model.SuspensionReason;
 import dev.custody.model.WriteRestriction;
 import dev.custody.replication.ReplicationMessage.ReplicationBatch;
+import dev.custody.simulation.CatalogStore;
 import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.List;
@@ -213,6 +214,40 @@ final class RpoSuspensionTest {
                 yield () -> {};
             }
         };
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CUT", "PAUSE"})
+    void changeToEnforceHoldsWritesOfAGroupThatIsBehindAfterTheCause(SuspensionReason reason) {
+        applyPolicy(pair.north, RpoPolicy.REPORT);
+        pair.link.setDropFilter(DeltaChunk.class::isInstance);
+        pair.writeBytes(pair.north, BLOCK_BYTES);
+        Runnable endCause = startCause(reason);
+        pair.scheduler.runFor(Duration.ofSeconds(61));
+        endCause.run();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        applyPolicy(pair.north, RpoPolicy.ENFORCE);
+
+        assertHoldsWritesUntilAPause();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsWritesOfAGroupThatItsStandbyCannotPlaceUnlessThatHasNoQuorum(boolean hasQuorum) {
+        CatalogStore catalog = pair.south.region().getCatalog();
+        catalog.setPlacementRequestHandler(_ -> {});
+        pair.south.region().listNodeNames().forEach(name -> catalog.setConnected(name, hasQuorum));
+        var newSpec = new GroupSpec("new", 5, 60_000, RpoPolicy.ENFORCE, spec.labels(), spec.servers(), null, true);
+        pair.north.region().placeGroup(newSpec.name());
+        pair.north.awaitReply(newSpec.name(), new GroupRequest.ApplySpec(newSpec, false));
+        new ModelDisk(pair.north, newSpec.name(), null, new byte[1 << 20]).writeDenseRange(0, BLOCK_BYTES);
+
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        Status status = pair.north.awaitStatus(newSpec.name());
+        assertThat(status.rpoSuspension()).isEqualTo(hasQuorum ? null : SuspensionReason.CUT);
+        assertThat(status.writeRestriction()).isEqualTo(hasQuorum ? WriteRestriction.HELD : WriteRestriction.NONE);
     }
 
     @Test

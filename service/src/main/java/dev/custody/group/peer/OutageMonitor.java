@@ -10,6 +10,7 @@ import dev.custody.group.peer.PathMessage.PrimaryProbe;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ShardContext;
 import dev.custody.model.NodeId;
+import dev.custody.replication.Catalog;
 import dev.custody.runtime.EventLoop;
 import dev.custody.transport.Network;
 import java.time.Duration;
@@ -35,6 +36,9 @@ public final class OutageMonitor {
 
     /** A new primary is silent until its first commit, which a slow disk delays by two syncs of up to 20 s each. */
     private static final long MAX_SLOW_FAILOVER_MILLIS = 50_000;
+
+    /** The peer announces a group to each node in turn, at least every 2 s. */
+    private static final long MAX_ANNOUNCEMENT_AGE_MILLIS = 30_000;
 
     private static final class Outage {
         final long creationMillis;
@@ -75,11 +79,16 @@ public final class OutageMonitor {
     private final EventLoop loop;
     private final Network regionNetwork;
     private final Network link;
+    private final Catalog catalog;
     private final PrimaryTicker ticker;
     private final TransferScheduler transfers;
     private final Predicate<UUID> leadsGroup;
     private final Map<UUID, Outage> outages = new LinkedHashMap<>();
     private final Map<UUID, OutagePoll> polls = new LinkedHashMap<>();
+
+    /** The groups without a placement here that the peer, which holds their custody, has announced, with the last such time. */
+    private final Map<UUID, Long> announcementMillisByGroupId = new LinkedHashMap<>();
+
     private boolean isRoundScheduled;
 
     /** {@code leadsGroup} tells whether this node is a group's primary and holds its lease. */
@@ -88,6 +97,7 @@ public final class OutageMonitor {
         this.loop = shard.loop();
         this.regionNetwork = shard.regionNetwork();
         this.link = shard.linkNetwork();
+        this.catalog = shard.catalog();
         this.ticker = ticker;
         this.transfers = transfers;
         this.leadsGroup = leadsGroup;
@@ -106,6 +116,11 @@ public final class OutageMonitor {
         }
     }
 
+    /** A region that has a quorum and cannot place a group is like a full standby, and must not look cut off. */
+    public void recordUnplacedGroup(UUID groupId) {
+        announcementMillisByGroupId.put(groupId, loop.getMonotonicMillis());
+    }
+
     void startPoll(OutagePoll poll) {
         polls.put(poll.getGroupId(), poll);
         scheduleRound();
@@ -116,10 +131,20 @@ public final class OutageMonitor {
     }
 
     private void answerProbe(String peerNode, PrimaryProbe probe) {
-        List<UUID> groupIds = probe.groupIds().stream().filter(leadsGroup).toList();
+        long minMillis = loop.getMonotonicMillis() - MAX_ANNOUNCEMENT_AGE_MILLIS;
+        announcementMillisByGroupId.values().removeIf(timeMillis -> timeMillis < minMillis);
+        List<UUID> groupIds = probe.groupIds().stream()
+                .filter(leadsGroup.or(this::awaitsPlacement))
+                .toList();
         if (!groupIds.isEmpty()) {
             link.send(peerNode, new PrimaryList(groupIds));
         }
+    }
+
+    private boolean awaitsPlacement(UUID groupId) {
+        return announcementMillisByGroupId.containsKey(groupId)
+                && catalog.isConnected()
+                && catalog.findPlacement(groupId) == null;
     }
 
     private void recordReplies(PrimaryList list) {

@@ -139,6 +139,10 @@ final class SuspensionControl {
     /** If the backlog cannot cross the link before the age reaches the RPO, the bound would resume with a stall. */
     private boolean hasCaughtUp(GroupState state, long backlogMillis) {
         long rpoMillis = state.getRpoMillis();
+        if (state.findSuspensionInEffect() == null && !state.holdsObjective()) {
+            // Under the policy report, a group may be behind for good, whatever the cause did.
+            return true;
+        }
         if (mirror.isStandbyFull()) {
             // No delta can shorten the backlog, or replace an estimated age by a known one.
             return mirror.measureAgeMillis() <= rpoMillis;
