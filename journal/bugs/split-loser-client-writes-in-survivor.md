@@ -6,5 +6,7 @@
 - **Fix.** A report lists the clients' IP addresses. Each side of a split logs the other's, and fences `GROUP/DISK` for them until the peer has no such entry or an operator clears. An address from which this side has an entry of its own stays admitted, because its client must be able to reconnect.
 - **Rejected.** Making them stale in the survivor, as a takeover does. A stale entry refuses every client of `GROUP/DISK`, so the survivor's own guests would fail at the stand-down.
 - **Test.** `StaleClientsTest.clientOfTheOtherSideOfASplitCannotWriteUntilAClear`, seen to fail without the fence. Its expected-to-fail predecessor failed in its set-up, and so showed nothing. Three more cases cover the clients that must go on.
+- **Regression of the first version.** A tool that sent `DISC` on one side and wrote the other at once could arrive before the report of its `DISC`, which failed two process tests now and then. Each change of the addresses is now reported, and an attach from a fenced address waits up to 3 s for that (`clientThatHasJustSentDisconnectWritesOnTheOtherSideOfASplit`).
+- **Adapted script.** `orphaned_run_corrupts_repeated_result` writes both sides through nbdfuse, which sends no `DISC`. Its copy runs `attachment clear` before it writes the survivor.
 - **Cost.** A tool that wrote the losing side without `@EPOCH` and `DISC`, as fio does, cannot write the survivor from that host before `attachment clear`.
 - **Not covered.** A client that moves before the link returns, has another source address in the other region, or shares its address with a client of the survivor.

@@ -376,6 +376,18 @@ final class StaleClientsTest {
     }
 
     @Test
+    void clientThatHasJustSentDisconnectWritesOnTheOtherSideOfASplit() {
+        south.forceTakeover(GROUP_NAME);
+        var first = new ClientConnection(north, 0, "192.0.2.1", "");
+        assertThat(new ClientConnection(north, 0, "192.0.2.2", "").writeByte(0)).isNull();
+        pair.awaitStatus(south, status -> status.clientEntries().fenced() != null);
+
+        first.sendDisconnect();
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);
 

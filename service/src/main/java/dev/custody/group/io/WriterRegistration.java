@@ -23,13 +23,34 @@ public record WriterRegistration(
     /** A client that reconnects has closed its last connection, but that one's node may notice a moment later. */
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(1);
 
+    /** A client that has just sent DISC in the peer region can arrive before the report of that. */
+    private static final Duration PEER_POLL_INTERVAL = Duration.ofMillis(100);
+
+    private static final int MAX_PEER_POLL_COUNT = 30;
+
     /** Asks the gateways what the attach depends on. {@code callback} receives {@link ExternalClient#rivalConnectionId}. */
     public void prepareAttach(GroupRequest.Attach request, Consumer<@Nullable Long> callback) {
+        prepareAttach(request, MAX_PEER_POLL_COUNT, callback);
+    }
+
+    private void prepareAttach(GroupRequest.Attach request, int remainingPollCount, Consumer<@Nullable Long> callback) {
         GroupRequest.Connection connection = request.connection();
         Attachment attachment =
                 connection == null ? null : reader.attach(request).attachment();
         if (connection == null || attachment == null) {
             callback.accept(null);
+            return;
+        }
+        ExternalClient client = attachment.client();
+        if (remainingPollCount > 0
+                && client != null
+                && context.isLinkUp()
+                && context.getProposed().getExternalClients().mayComeFromPeer(client)) {
+            context.getLoop().schedule(PEER_POLL_INTERVAL, () -> {
+                if (!context.isStopped()) {
+                    prepareAttach(request, remainingPollCount - 1, callback);
+                }
+            });
             return;
         }
         ExternalClients.Writer writer =

@@ -33,12 +33,12 @@ final class PeerClients {
         return clients;
     }
 
-    /** It is polled, so a tool's short connection seldom costs an exchange. A new host and the end of the last entry need one. */
+    /** A change of the hosts and the end of the last entry need a report, because the peer fences or admits clients by it. */
     boolean takeReportRequest() {
         boolean isOutdated = hasReportedClients && listClients().isEmpty();
         hasReportedClients &= !isOutdated;
         List<String> hosts = listClientHosts();
-        if (!reportedHosts.containsAll(hosts) && context.hasFeatureLevel(FeatureLevels.SECOND)) {
+        if (!reportedHosts.equals(hosts) && context.hasFeatureLevel(FeatureLevels.SECOND)) {
             reportedHosts = hosts;
             return true;
         }

@@ -57,7 +57,7 @@ public final class ExternalClients {
     }
 
     /** Returns whether {@code client} may have followed its address from other content in the peer region. */
-    boolean mayComeFromPeer(ExternalClient client) {
+    public boolean mayComeFromPeer(ExternalClient client) {
         return client.epoch() == null
                 && !peerHosts.fenced().isEmpty()
                 && peerHosts.fenced().stream().anyMatch(client::hasHost);
