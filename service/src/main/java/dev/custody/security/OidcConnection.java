@@ -2,6 +2,7 @@ package dev.custody.security;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.URLBasedJWKSetSource;
 import com.nimbusds.jose.proc.JWSKeySelector;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
@@ -13,7 +14,6 @@ import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** A provider's discovery document and keys. They outlast every edit of {@link OidcSettings} that names the same provider. Thread-safe. */
 final class OidcConnection {
     private static final int TIMEOUT_MILLIS = 3_000;
-    private static final long KEY_OUTAGE_TOLERANCE_MILLIS = Duration.ofDays(1).toMillis();
 
     record Discovery(OIDCProviderMetadata metadata, JWSKeySelector<SecurityContext> keys) {}
 
@@ -80,12 +79,10 @@ final class OidcConnection {
                     metadata,
                     new JWSVerificationKeySelector<>(
                             JWSAlgorithm.Family.SIGNATURE,
-                            JWKSourceBuilder.create(
-                                            OidcSettings.checkProviderUrl(metadata.getJWKSetURI())
-                                                    .toURL(),
-                                            retriever)
-                                    .outageTolerant(KEY_OUTAGE_TOLERANCE_MILLIS)
-                                    .build()));
+                            new ProviderKeys(new URLBasedJWKSetSource<>(
+                                    OidcSettings.checkProviderUrl(metadata.getJWKSetURI())
+                                            .toURL(),
+                                    retriever))));
         } catch (IOException | GeneralException exception) {
             throw new CompletionException(exception.getMessage(), exception);
         }

@@ -146,6 +146,26 @@ class OidcTokensTest {
         assertThat(restarted.findCaller("Bearer abc").name()).isEqualTo("static");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectsAnUnknownKeyOnlyIfTheProviderHasAnswered(boolean isProviderDown) throws Exception {
+        String knownToken = signClaims(createClaims());
+        assertThat(findCaller(knownToken)).isNotNull();
+        var token = new SignedJWT(
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID("rotated").build(),
+                createClaims().build());
+        token.sign(new ECDSASigner(new ECKeyGenerator(Curve.P_256).generate()));
+        if (isProviderDown) {
+            provider.stop(0);
+        }
+
+        assertThatThrownBy(() -> findCaller(token.serialize()))
+                .isInstanceOfSatisfying(
+                        LoginException.class,
+                        failure -> assertThat(failure.isOutage()).isEqualTo(isProviderDown));
+        assertThat(findCaller(knownToken)).isNotNull();
+    }
+
     @Test
     void keepsKeysWhenRolesChangeWhileTheProviderIsDown() throws Exception {
         var current = new AtomicReference<>(file);
