@@ -379,7 +379,7 @@ final class GroupFileApplier {
                         : requireNonNullElse(
                                 ServerStopText.findClauses(reply.result().message()), ""),
                 planned.differences(),
-                planned.effects().isEmpty() ? reply.effects() : planned.effects(),
+                planned.listAllEffects().isEmpty() ? reply.effects() : planned.listAllEffects(),
                 reply.result().backupId());
     }
 

@@ -977,8 +977,9 @@ components:
           description: The keys that an update changes
           type: array
           items: {$ref: '#/components/schemas/SpecDifference'}
-        effects: {type: array, items: {$ref: '#/components/schemas/SpecEffect'}}
+        effects: {description: Those on disks and servers, type: array, items: {$ref: '#/components/schemas/SpecEffect'}}
         backup_id: {description: The backup that keeps the removed disks, type: [string, 'null']}
+        point_effects: {description: The effects of the kind shorten_keep, type: array, items: {$ref: '#/components/schemas/SpecEffect'}}
     SpecEffect:
       type: object
       properties:

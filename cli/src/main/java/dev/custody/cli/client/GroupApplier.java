@@ -268,7 +268,7 @@ public final class GroupApplier {
                 change.reason(),
                 change.message(),
                 change.differences(),
-                change.effects(),
+                change.listAllEffects(),
                 change.backupId());
     }
 

@@ -1,9 +1,12 @@
 package dev.custody.api.model;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.custody.model.RefusalReason;
 import dev.custody.model.SpecDifference;
 import dev.custody.model.SpecEffect;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +29,11 @@ public record ApplyResult(String region, boolean dryRun, List<GroupChange> resul
         FAILED
     }
 
-    /** A skipped group has the {@code reason} {@code NOT_ACTIVE} if this region holds its disks, as the standby. {@code backupId} keeps the removed disks. */
+    /**
+     * A skipped group has the {@code reason} {@code NOT_ACTIVE} if this region holds its disks, as the standby. {@code backupId} keeps the removed disks.
+     *
+     * @param pointEffects the effects on recovery points. The command of release 0.4.0 could not parse their kind in {@code effects}
+     */
     public record GroupChange(
             String group,
             Change change,
@@ -34,7 +41,41 @@ public record ApplyResult(String region, boolean dryRun, List<GroupChange> resul
             String message,
             List<SpecDifference> differences,
             List<SpecEffect> effects,
-            @Nullable String backupId) {
+            @Nullable String backupId,
+            List<SpecEffect> pointEffects) {
+        public GroupChange {
+            // A node of release 0.4.0 sends none.
+            pointEffects = requireNonNullElse(pointEffects, List.of());
+        }
+
+        /** Divides {@code allEffects} between {@code effects} and {@code pointEffects}. */
+        public GroupChange(
+                String group,
+                Change change,
+                @Nullable RefusalReason reason,
+                String message,
+                List<SpecDifference> differences,
+                List<SpecEffect> allEffects,
+                @Nullable String backupId) {
+            this(
+                    group,
+                    change,
+                    reason,
+                    message,
+                    differences,
+                    allEffects.stream()
+                            .filter(effect -> effect.kind() != SpecEffect.Kind.SHORTEN_KEEP)
+                            .toList(),
+                    backupId,
+                    allEffects.stream()
+                            .filter(effect -> effect.kind() == SpecEffect.Kind.SHORTEN_KEEP)
+                            .toList());
+        }
+
+        public List<SpecEffect> listAllEffects() {
+            return Stream.concat(effects.stream(), pointEffects.stream()).toList();
+        }
+
         /** For every change but an update. */
         public GroupChange(String group, Change change, @Nullable RefusalReason reason, String message) {
             this(group, change, reason, message, List.of(), List.of(), null);
