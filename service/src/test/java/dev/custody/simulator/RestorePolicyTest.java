@@ -12,6 +12,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.PointSchedule;
 import dev.custody.model.RefusalReason;
+import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerSpec;
 import dev.custody.simulator.PointFixture.Point;
 import java.time.Duration;
@@ -63,5 +64,28 @@ class RestorePolicyTest {
                 north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(pointId));
 
         assertThat(result.reason()).isEqualTo(RefusalReason.UNKNOWN_DRIVER);
+    }
+
+    @Test
+    void restoresAServerOfARemovedHostOnItsPresentHost() {
+        List<RegionHosts.Host> hosts = north.region().listHosts();
+        String removedHost = hosts.getFirst().name();
+        var server = new ServerSpec("db", 1, "process", Map.of(), Map.of("north", removedHost), original.listDisks());
+        BackupFixture.applySpec(north, original.withRestoredServers(List.of(server)));
+        String pointId =
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        ServerSpec moved = server.withHost("north", hosts.getLast().name());
+        BackupFixture.applySpec(north, original.withRestoredServers(List.of(moved)));
+        north.region().editHosts = all -> all.filter(host -> !host.name().equals(removedHost));
+
+        CommandResult result =
+                north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(pointId));
+
+        assertThat(result.message())
+                .contains("server db runs on %s instead of the removed node %s"
+                        .formatted(hosts.getLast().name(), removedHost));
+        fixture.pair.awaitMirrored();
+        fixture.sites.forEach(site ->
+                assertThat(site.awaitDetail(GROUP_NAME).spec().servers()).containsExactly(moved));
     }
 }

@@ -105,9 +105,13 @@ public final class PeerSteps {
                 if (run.isAllowed(
                         () -> limits.checkChange(run.action()),
                         limits::checkCopyAndRestore,
-                        () -> spec == null
+                        () -> spec == null || layout == null
                                 ? null
-                                : new ServerCheck(servers.describeHosts()).checkAppliedSpec(spec, null),
+                                : new ServerCheck(servers.describeHosts())
+                                        .checkAppliedSpec(
+                                                new RestoredHosts(servers.describeHosts(), layout.spec(), spec)
+                                                        .computeSpec(),
+                                                null),
                         () -> new ChangeRules(context).checkRestoreAgainstPeer(report))) {
                     clientCheck.runWithoutClients(
                             run, force, () -> run.finishAsDone(message, GroupCommand.CloseAttempt::new));

@@ -20,6 +20,7 @@ import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.CommandResult;
 import dev.custody.model.FeatureLevels;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
 import dev.custody.model.RestoreChanges;
@@ -57,7 +58,13 @@ record RestoreInPlaceAction(
                 () -> rules.checkOwnership(expectedEpoch),
                 new StateLimits(context)::checkNewBackup,
                 () -> new ServerCheck(servers.describeHosts())
-                        .checkAppliedSpec(backup.layout().spec(), null));
+                        .checkAppliedSpec(placeServers().computeSpec(), null));
+    }
+
+    private RestoredHosts placeServers() {
+        Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
+        return new RestoredHosts(
+                servers.describeHosts(), layout.spec(), backup.layout().spec());
     }
 
     /** The first checks of the peer and the clients avoid stopping the servers for a restore that will be refused. */
@@ -120,10 +127,13 @@ record RestoreInPlaceAction(
             UnmanagedClientCheck.clearUnguardedWriters(context, closedConnectionIds);
         }
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
+        RestoredHosts hosts = placeServers();
+        GroupSpec restored = hosts.computeSpec();
 
         String message = RestoreConfirmation.formatSource(backup)
                 + epoch
                 + new RestoreChanges(layout.spec(), backup.layout().spec()).formatSuffix()
+                + hosts.formatSuffix()
                 + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
                 + BackupLosses.describeLosses(backup)
                 + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
@@ -142,14 +152,15 @@ record RestoreInPlaceAction(
                         isComparable,
                         true,
                         true,
-                        keepsPolicy ? true : null));
+                        keepsPolicy ? true : null,
+                        keepsPolicy && !restored.equals(backup.layout().spec()) ? restored.servers() : null));
         if (run.attempt().dryRun()) {
             return;
         }
         long timeMillis = context.getLoop().getWallClockMillis();
         if (!keepsPolicy) {
             context.propose(new GroupCommand.ChangeSpec(
-                    layout.withServersOf(backup.layout()).spec(), timeMillis, null, null));
+                    layout.spec().withRestoredServers(restored.servers()), timeMillis, null, null));
         } else if (backup.label().cause().isRecoveryPoint()) {
             // The standby can take a snapshot that equals the point from its own copy.
             context.propose(new GroupCommand.TakeSnapshot(context.generateId(), timeMillis));

@@ -186,6 +186,9 @@ record CustodyTransitions(
         Layout layout = Boolean.TRUE.equals(restore.keepsPolicy())
                 ? requireNonNull(chain.getLayout()).withServersOf(backup.layout())
                 : backup.layout();
+        if (restore.servers() != null) {
+            layout = layout.withSpec(layout.spec().withRestoredServers(restore.servers()));
+        }
         chain.replaceHead(
                 logIndex, backup.layerId(), layout.withLastDeletion(findLastDeletion()), request.timeMillis(), editor);
         chain.setLineage(backup.label().lineage());

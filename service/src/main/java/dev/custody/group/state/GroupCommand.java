@@ -18,6 +18,7 @@ import dev.custody.model.HoldRecord;
 import dev.custody.model.LostRange;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.model.RpoHistory;
+import dev.custody.model.ServerSpec;
 import dev.custody.model.Stored;
 import dev.custody.model.SuspensionReason;
 import java.util.List;
@@ -329,6 +330,7 @@ public sealed interface GroupCommand {
      *
      * @param comparesWithRestored false if the two number their disks differently, and in the entries of the first release
      * @param keepsPolicy whether only the servers of the spec are restored; null below feature level 2
+     * @param servers the backup's servers with other hosts; null if none gets another, and below feature level 2
      */
     @Stored("RestoreInPlace")
     record RestoreInPlace(
@@ -339,7 +341,8 @@ public sealed interface GroupCommand {
             @Stored("comparesWithRestored") boolean comparesWithRestored,
             @Stored("keepsEnforcement") boolean keepsEnforcement,
             @Stored("tracksDeletion") boolean tracksDeletion,
-            @Stored("keepsPolicy") @Nullable Boolean keepsPolicy)
+            @Stored("keepsPolicy") @Nullable Boolean keepsPolicy,
+            @Stored("servers") @Nullable List<ServerSpec> servers)
             implements GroupCommand {}
 
     /**
