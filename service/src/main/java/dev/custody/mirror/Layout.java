@@ -6,6 +6,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.PointSchedule;
 import dev.custody.model.Stored;
 import dev.custody.model.Wire;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * @param lastDeletion the latest deletion of a group of this name. A standby can skip that deletion's own snapshot
  * @param removedSchedules the last recovery point schedules, if {@code spec} no longer has any
  * @param incompleteDisks null unless a disk holds only a part of the backup that it is created from; feature level 2
+ * @param entryOrigins when the entries of the latest schedule were added; feature level 2
  */
 public record Layout(
         @Wire(1) @Stored("spec") GroupSpec spec,
         @Wire(2) @Stored("diskNames") List<String> diskNames,
         @Wire(3) @Stored("lastDeletion") @Nullable Deletion lastDeletion,
         @Wire(8) @Stored("removedSchedules") List<PointSchedule> removedSchedules,
-        @Wire(70) @Stored("incompleteDisks") @Nullable DiskNumbers incompleteDisks) {
+        @Wire(70) @Stored("incompleteDisks") @Nullable DiskNumbers incompleteDisks,
+        @Wire(80) @Stored("entryOrigins") @Nullable ScheduleOrigins entryOrigins) {
     /** A nullable list has no wire encoding. */
     public record DiskNumbers(@Wire(1) @Stored("numbers") List<Integer> numbers) {}
 
@@ -48,7 +51,7 @@ public record Layout(
     }
 
     public Layout(GroupSpec spec, List<String> diskNames) {
-        this(spec, diskNames, null, List.of(), null);
+        this(spec, diskNames, null, List.of(), null, null);
     }
 
     public static Layout create(GroupSpec spec) {
@@ -62,7 +65,8 @@ public record Layout(
                         Stream.concat(diskNames.stream(), newNames).distinct().toList(),
                         lastDeletion,
                         newSpec.recoveryPoints().isEmpty() ? listLatestSchedules() : List.of(),
-                        null)
+                        null,
+                        entryOrigins)
                 .withIncompleteDisks(listIncompleteDisks().stream()
                         .filter(number -> !listDiskNumbersMissingIn(newSpec).contains(number))
                         .toList());
@@ -74,7 +78,8 @@ public record Layout(
                 diskNames,
                 lastDeletion,
                 removedSchedules,
-                diskNumbers.isEmpty() ? null : new DiskNumbers(diskNumbers));
+                diskNumbers.isEmpty() ? null : new DiskNumbers(diskNumbers),
+                entryOrigins);
     }
 
     /** Lists the disks that accept no write, because their copy from a backup has not ended. */
@@ -97,20 +102,53 @@ public record Layout(
                 restored.diskNames,
                 lastDeletion,
                 removedSchedules,
-                restored.incompleteDisks);
+                restored.incompleteDisks,
+                entryOrigins);
     }
 
     public Layout withLastDeletion(@Nullable Deletion deletion) {
-        return new Layout(spec, diskNames, deletion, removedSchedules, incompleteDisks);
+        return new Layout(spec, diskNames, deletion, removedSchedules, incompleteDisks, entryOrigins);
     }
 
     /** Returns the layout that the group's deletion leaves. */
     public Layout withoutDisks(Deletion deletion) {
-        return new Layout(spec.withServers(spec.name(), List.of()), List.of(), deletion, removedSchedules, null);
+        return new Layout(spec.withServers(spec.name(), List.of()), List.of(), deletion, removedSchedules, null, null);
     }
 
     public List<PointSchedule> listLatestSchedules() {
         return spec.recoveryPoints().isEmpty() ? removedSchedules : spec.recoveryPoints();
+    }
+
+    /** Records {@code timeMillis} as the origin of each schedule entry whose period {@code previous} lacks. */
+    public Layout withEntriesAddedSince(Layout previous, long timeMillis) {
+        List<ScheduleOrigins.Origin> origins = new ArrayList<>();
+        for (PointSchedule entry : listLatestSchedules()) {
+            boolean isNew = previous.listLatestSchedules().stream()
+                    .noneMatch(earlier -> earlier.everyMillis() == entry.everyMillis());
+            long originMillis = isNew ? timeMillis : previous.getOriginMillis(entry);
+            if (originMillis != 0) {
+                origins.add(new ScheduleOrigins.Origin(entry.everyMillis(), originMillis));
+            }
+        }
+        return new Layout(
+                spec,
+                diskNames,
+                lastDeletion,
+                removedSchedules,
+                incompleteDisks,
+                origins.isEmpty() ? null : new ScheduleOrigins(List.copyOf(origins)));
+    }
+
+    /** Lists the latest schedule without the entries that were removed, and added again, on the way to {@code later}. */
+    public List<PointSchedule> listSchedulesNotReplacedIn(Layout later) {
+        return listLatestSchedules().stream()
+                .filter(entry ->
+                        later.getOriginMillis(entry) == 0 || later.getOriginMillis(entry) == getOriginMillis(entry))
+                .toList();
+    }
+
+    private long getOriginMillis(PointSchedule entry) {
+        return entryOrigins == null ? 0 : entryOrigins.getTimeMillis(entry.everyMillis());
     }
 
     /** Returns the epoch of {@link #lastDeletion}, or 0. */

@@ -185,12 +185,11 @@ public final class SnapshotChain {
         editor.writeBlocks(headLayerId);
     }
 
-    /** Changes the spec, which is mirrored like a write. */
-    public void changeSpec(GroupSpec spec, long timeMillis) {
-        changeLayout(
-                requireNonNull(layout, "a group is created before its spec changes")
-                        .withSpec(spec),
-                timeMillis);
+    /** Changes the spec, which is mirrored like a write. With {@code recordsEntryOrigins}, which needs feature level 2, the layout gets {@link ScheduleOrigins}. */
+    public void changeSpec(GroupSpec spec, long timeMillis, boolean recordsEntryOrigins) {
+        Layout previous = requireNonNull(layout, "a group is created before its spec changes");
+        Layout changed = previous.withSpec(spec);
+        changeLayout(recordsEntryOrigins ? changed.withEntriesAddedSince(previous, timeMillis) : changed, timeMillis);
     }
 
     /** Like {@link #changeSpec}. */

@@ -56,8 +56,9 @@ class PointRetentionTest {
         checkRemainingDays(daily, 30);
     }
 
-    @Test
-    void keepsADailyPointOnAStandbyThatSkipsTheRemovalOfItsEntry() {
+    @ParameterizedTest
+    @ValueSource(longs = {3_600_000, 86_400_000})
+    void keepsADailyPointOnAStandbyThatSkipsTheRemovalOfItsEntry(long addedEveryMillis) {
         fixture.applySchedules(SHORT, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));
         Point daily = fixture.writePoint();
         fixture.skipTime(Duration.ofDays(1));
@@ -69,7 +70,8 @@ class PointRetentionTest {
         fixture.writePoint();
         BackupFixture.applySpec(north, spec.withRecoveryPoints(List.of(SHORT)));
         BackupFixture.applySpec(
-                north, spec.withRecoveryPoints(List.of(SHORT, new PointSchedule(3_600_000, 7_200_000))));
+                north,
+                spec.withRecoveryPoints(List.of(SHORT, new PointSchedule(addedEveryMillis, 2 * addedEveryMillis))));
         pair.link.healPartitions();
         pair.awaitMirrored();
 

@@ -227,8 +227,8 @@ public final class BackupTable {
         }
         boolean isSingleApply = command instanceof GroupCommand.ChangeSpec;
         boolean isApplied = isSingleApply || command instanceof GroupCommand.StageChunk;
-        var change =
-                new ScheduleChange(before == null ? List.of() : before.listLatestSchedules(), schedules, isSingleApply);
+        var change = new ScheduleChange(
+                before == null ? List.of() : before.listSchedulesNotReplacedIn(after), schedules, isSingleApply);
         boolean mayReduce = isApplied && before != null && before.getDeletionEpoch() == after.getDeletionEpoch();
         changeRetentions((point, retention) -> retention.applyChange(
                 point.label(),

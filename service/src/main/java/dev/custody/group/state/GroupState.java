@@ -750,7 +750,8 @@ public final class GroupState {
                         change);
                 removeDisks(change, editor);
                 clone.attachOrigins(change.origins());
-                chain.changeSpec(change.spec(), change.timeMillis());
+                chain.changeSpec(
+                        change.spec(), change.timeMillis(), backups.getClock().hasSecondLevel());
                 clone.markIncompleteDisks(chain, change.timeMillis());
                 if (change.audit() != null) {
                     specHistory.addChange(change.audit(), custody.current().epoch());
