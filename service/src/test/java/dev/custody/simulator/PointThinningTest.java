@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.DiskError;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Blocks;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.PointSchedule;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PointThinningTest {
     private final PointFixture fixture = new PointFixture(Duration.ofDays(7));
@@ -221,6 +224,42 @@ class PointThinningTest {
         fixture.sites.forEach(site -> assertThat(fixture.listIds(site)).containsAll(pointIds));
         fixture.south.forceTakeover(GROUP_NAME);
         new ModelDisk(fixture.south, GROUP_NAME, null, restored.copyContent()).checkAll();
+    }
+
+    @Test
+    void isWritableAfterASecondRestoreOfASparedPoint() {
+        overwriteDisk(4);
+        Point clean = overwriteDisk(1);
+        overwriteDisk(4);
+        fixture.sites.forEach(site -> setAvailableBytes(site, reserveBytes * 4 / 10));
+        fixture.disk.close();
+
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            completeJob(north, JobAction.RESTORE_IN_PLACE, JobTarget.selectBackup(clean.id()));
+            pair.awaitMirrored();
+            north.clearAttachments(GROUP_NAME);
+            var restored = new ModelDisk(north, GROUP_NAME, null, clean.content());
+            fixture.writePoint(north, restored, Blocks.BLOCK_BYTES);
+            restored.close();
+        }
+
+        fixture.sites.forEach(site -> assertThat(getCondition(site)).isNotEqualTo(Condition.REFUSING_WRITES));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void letsAGroupThatGrowsSlowlyUseTheSpaceThatAnotherHasLeft(boolean hasEarlierWrites) {
+        if (hasEarlierWrites) {
+            overwriteDisk(4);
+            fixture.skipTime(Duration.ofHours(25));
+        }
+        fixture.writePoint(north, fixture.disk, (int) Math.min(DISK_BYTES, reserveBytes / 8));
+
+        setAvailableBytes(north, reserveBytes * 4 / 10);
+        assertThat(fixture.disk.tryWrite()).isNull();
+
+        setAvailableBytes(north, reserveBytes / 20);
+        assertThat(getCondition(north)).isEqualTo(Condition.REFUSING_WRITES);
     }
 
     private Point overwriteDisk(int passCount) {

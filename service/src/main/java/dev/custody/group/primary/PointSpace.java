@@ -1,14 +1,18 @@
 package dev.custody.group.primary;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RecoveryPoints;
 import dev.custody.group.state.StoredBackup;
 import dev.custody.mirror.ChangeSize;
+import dev.custody.model.PointSchedule;
 import java.util.List;
 
 /**
  * Decides how a group's scheduled points give way to a shortage of space. A <em>large</em> history is thinned while the available
- * space falls from one reserve to a half, and its group then stops growing. The others are thinned only in the last quarter.
+ * space falls from one reserve to a half, and its group then stops growing once its last day of writes exceeds half of that space.
+ * The others are thinned only in the last quarter.
  */
 public record PointSpace(PrimaryContext context) {
     private static final int RESERVE_TO_LARGE_HISTORY_RATIO = 16;
@@ -32,22 +36,49 @@ public record PointSpace(PrimaryContext context) {
         return availableBytes < reserveBytes / 2
                 && !context.getCommitted().getCustody().atFork()
                 && hasLargeHistory()
-                && (availableBytes < reserveBytes / RESERVE_TO_LARGE_HISTORY_RATIO || !hasLargeAbandonedHistory());
+                && (availableBytes < reserveBytes / RESERVE_TO_LARGE_HISTORY_RATIO
+                        || (estimateRecentBytes() > availableBytes / 2 && !hasLargeAbandonedHistory()));
     }
 
-    /** A restore has gone back past an overwrite, whose points no command can remove for a day. The group must be writable meanwhile. */
+    /** Returns an upper bound on the data that the group has written within the period whose points thinning spares. */
+    private long estimateRecentBytes() {
+        GroupState state = context.getCommitted();
+        RecoveryPoints points = state.getPoints();
+        long startMillis = context.getLoop().getWallClockMillis() - PointSchedule.REMOVAL_DELAY.toMillis();
+        StoredBackup base = requireNonNull(points.findOldestScheduled(), "a large history has a point");
+        for (StoredBackup point : points.listPoints()) {
+            if (points.isAncestor(point) && point.label().sealTimeMillis() <= startMillis) {
+                base = point;
+            }
+        }
+        return ChangeSize.estimateChanges(
+                        context.getLayers(), base.layerId(), state.getChain().getHeadLayerId())
+                .dataBytes();
+    }
+
+    /**
+     * A restore has gone back past an overwrite, whose points no command can remove for a day. The group must be writable meanwhile,
+     * also after further restores and stand-downs, so the newest abandoned point of each segment is examined.
+     */
     private boolean hasLargeAbandonedHistory() {
         RecoveryPoints points = context.getCommitted().getPoints();
         List<StoredBackup> newestFirst = points.listPoints().reversed();
-        StoredBackup abandoned = newestFirst.stream()
-                .filter(point -> point.isScheduled() && !points.isAncestor(point))
-                .findFirst()
-                .orElse(null);
-        return abandoned != null
-                && newestFirst.stream()
-                        .filter(point -> points.isAncestor(point) && abandoned.descendsFrom(point))
-                        .limit(1)
-                        .anyMatch(restored -> isLargeChange(restored.layerId(), abandoned.layerId()));
+        StoredBackup examined = null;
+        for (StoredBackup abandoned : newestFirst) {
+            if (!abandoned.isScheduled()
+                    || points.isAncestor(abandoned)
+                    || (examined != null && examined.getPosition().sharesSegment(abandoned.getPosition()))) {
+                continue;
+            }
+            examined = abandoned;
+            if (newestFirst.stream()
+                    .filter(point -> points.isAncestor(point) && abandoned.descendsFrom(point))
+                    .limit(1)
+                    .anyMatch(restored -> isLargeChange(restored.layerId(), abandoned.layerId()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isLargeChange(long baseLayerId, long layerId) {
