@@ -44,8 +44,9 @@ record AuditRoutes(Region region, AuditTrail trail) {
         return new AuditPage(
                 region.getName(),
                 page.events().stream()
-                        .map(event ->
-                                describeEvent(event).withDetail(SpecDifference.hideParameterValues(event.detail())))
+                        .map(event -> describeEvent(event)
+                                .withRequestId(formatRequestId(event))
+                                .withDetail(SpecDifference.hideParameterValues(event.detail())))
                         .toList(),
                 page.nextCursor());
     }
@@ -55,6 +56,11 @@ record AuditRoutes(Region region, AuditTrail trail) {
         return ASYNCHRONOUS_ACTIONS.contains(event.action()) && event.outcome().equals(AuditEvent.DONE)
                 ? event.withOutcome(AuditEvent.ACCEPTED)
                 : event;
+    }
+
+    /** A request's own event has the ID as it was sent, which need not be valid. */
+    private static String formatRequestId(AuditEvent event) {
+        return event.group() == null ? event.requestId() : JobKeys.formatRequestId(event.requestId());
     }
 
     private static Predicate<AuditEvent> parseFilter(ApiCall call) {
@@ -69,7 +75,7 @@ record AuditRoutes(Region region, AuditTrail trail) {
                 && matchesValue(group, findGroupName(event))
                 && matchesValue(actor, event.actor())
                 && matchesValue(action, event.action())
-                && matchesValue(requestId, event.requestId())
+                && matchesValue(requestId, formatRequestId(event))
                 && event.timeMillis() >= sinceMillis
                 && event.timeMillis() < untilMillis;
     }

@@ -134,6 +134,7 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                 || (!backup.tracksDeletion() && isNameReused(backup, detail));
         return BackupView.describeBackup(
                 label,
+                JobKeys.formatRequestId(label.requestId()),
                 regionName,
                 findGroupLabels(backup, detail),
                 isGroupDeleted,

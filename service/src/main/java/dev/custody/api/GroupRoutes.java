@@ -115,7 +115,7 @@ final class GroupRoutes {
                 event.action(),
                 event.epoch(),
                 event.timeMillis(),
-                event.requestId(),
+                JobKeys.formatRequestId(event.requestId()),
                 event.operator(),
                 SpecDifference.hideParameterValues(detail));
     }

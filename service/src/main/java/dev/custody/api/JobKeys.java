@@ -7,6 +7,7 @@ import dev.custody.control.jobs.JobDefinition;
 import dev.custody.control.jobs.JobParameters;
 import dev.custody.control.jobs.JobStore;
 import dev.custody.model.FeatureLevels;
+import dev.custody.model.Names;
 import dev.custody.model.RegionPair;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,13 @@ record JobKeys(Region region, JobStore store) {
     /** Returns the ID by which the caller addresses {@code job}. */
     static String formatRequestId(Job job) {
         return CallerScope.getGroups().allowsAllGroups() ? job.getKey() : job.getRequestId();
+    }
+
+    /** Like {@link #formatRequestId(Job)}, for the ID that a group has recorded. It needs no job, which may be the peer's or deleted. */
+    static String formatRequestId(String groupRequestId) {
+        return CallerScope.getGroups().allowsAllGroups()
+                ? Names.formatJobKey(groupRequestId)
+                : Names.removeJobNumber(groupRequestId);
     }
 
     private Probe probeKeys(String requestId) {

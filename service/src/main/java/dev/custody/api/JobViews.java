@@ -98,7 +98,7 @@ final class JobViews {
                 group.epoch() == null ? null : result.epoch(),
                 result.outcome() == Outcome.QUEUED
                         ? job.describePeerStep(groupIndex)
-                        : result.message().replace(job.formatRowRequestId(groupIndex), job.getRequestId()),
+                        : result.message().replace(job.formatRowRequestId(groupIndex), JobKeys.formatRequestId(job)),
                 result.downtimeMillis() == null ? null : result.downtimeMillis() / 1000.0);
     }
 }

@@ -6,6 +6,7 @@ import dev.custody.api.model.TimelineList;
 import dev.custody.control.Region;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.Names;
 import dev.custody.model.Placement;
 import dev.custody.security.Role;
 import java.util.ArrayList;
@@ -67,7 +68,11 @@ record ReportRoutes(Region region, GroupFinder finder, GroupCalls calls) {
         List<TimelineList.Entry> entries = new ArrayList<>();
         replies.forEach((name, reply) -> {
             if (reply.timeline() != null) {
-                entries.add(new TimelineList.Entry(name, reply.timeline()));
+                String shownId = JobKeys.formatRequestId(reply.timeline().requestId());
+                if (shownId.equals(requestId)
+                        || Names.parseJobRequestId(shownId).equals(requestId)) {
+                    entries.add(new TimelineList.Entry(name, reply.timeline().withRequestId(shownId)));
+                }
             }
         });
         return new TimelineList(region.getName(), entries, listUnanswered(names, replies));

@@ -33,7 +33,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
     List<Job> readReprotection(List<Job> jobs) {
         List<AwaitedGroup> groups = jobs.stream()
                 .flatMap(job -> job.listAwaitedGroups().stream()
-                        .map(groupIndex -> new AwaitedGroup(job.getRequestId(), job.getGroupName(groupIndex))))
+                        .map(groupIndex -> new AwaitedGroup(job.getGroupRequestId(), job.getGroupName(groupIndex))))
                 .toList();
         Map<AwaitedGroup, ResyncProgress> replies = calls.callGroups(
                 groups,
@@ -48,7 +48,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
         // Half of the job's age leaves out the stand-down, during which little is sent.
         int intervalSeconds =
                 (int) Math.clamp(ageMillis / 2, MIN_RATE_INTERVAL_MILLIS, GetResyncProgress.MAX_INTERVAL_MILLIS) / 1000;
-        var request = new GetResyncProgress(job.getRequestId(), intervalSeconds * 1000L)
+        var request = new GetResyncProgress(job.getGroupRequestId(), intervalSeconds * 1000L)
                 .withAction(job.definition().parameters().action());
         Map<String, Outcome> outcomes = new HashMap<>();
         listTransfers(job)
@@ -57,7 +57,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
         long startMillis = readMonotonicMillis();
         Map<String, ResyncProgress> replies =
                 calls.callGroups(outcomes.keySet(), _ -> request, GroupCalls.QUERY_TIMEOUT);
-        Map<String, ResyncProgress> known = cache.completeReplies(job.getRequestId(), replies, startMillis);
+        Map<String, ResyncProgress> known = cache.completeReplies(job.getGroupRequestId(), replies, startMillis);
         known.keySet().retainAll(outcomes.keySet());
         List<ResyncProgress> groups = known.entrySet().stream()
                 .filter(entry -> isCurrent(entry.getValue(), outcomes.get(entry.getKey())))
@@ -84,7 +84,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
         CompletionRange range =
                 isBounded ? estimateRange(groups, intervalSeconds, readMonotonicMillis() - startMillis) : null;
         return new JobProgress(
-                job.getRequestId(),
+                JobKeys.formatRequestId(job),
                 job.priorities().jobPriority(),
                 outcomes.size(),
                 completedCount,
@@ -164,7 +164,7 @@ record ResyncTransfers(GroupCalls calls, ProgressCache cache) {
     private static Job applyReplies(Job job, Map<AwaitedGroup, ResyncProgress> replies) {
         Map<Integer, Reprotection> unprotected = new HashMap<>(job.unprotectedGroups());
         unprotected.replaceAll((groupIndex, recorded) -> {
-            ResyncProgress reply = replies.get(new AwaitedGroup(job.getRequestId(), job.getGroupName(groupIndex)));
+            ResyncProgress reply = replies.get(new AwaitedGroup(job.getGroupRequestId(), job.getGroupName(groupIndex)));
             return reply == null ? recorded : reply.reprotection();
         });
         unprotected.values().removeIf(Reprotection.PROTECTED::equals);

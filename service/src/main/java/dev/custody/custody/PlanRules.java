@@ -5,6 +5,7 @@ import static dev.custody.model.RefusalReason.PEER_UNREACHABLE;
 import static dev.custody.model.RefusalReason.TAKEOVER_PENDING;
 
 import dev.custody.model.CustodyState;
+import dev.custody.model.Names;
 import dev.custody.model.PlannedCustody;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public record PlanRules(CustodyRules rules, PlannedCustody planned) {
                             + " apply the plan again");
         }
         CustodyRecord custody = peer.custody();
-        if (custody.isActive() && custody.requestId().equals(planned.peerTakeoverRequestId())) {
+        if (custody.isActive() && Names.removeJobNumber(custody.requestId()).equals(planned.peerTakeoverRequestId())) {
             return null;
         }
         Refusal change = checkSide("{peer}", planned.peer(), custody);

@@ -42,6 +42,10 @@ public record AuditEvent(
         return new AuditEvent(id, timeMillis, actor, action, requestId, group, newOutcome, detail);
     }
 
+    public AuditEvent withRequestId(String newRequestId) {
+        return new AuditEvent(id, timeMillis, actor, action, newRequestId, group, outcome, detail);
+    }
+
     public AuditEvent withDetail(String newDetail) {
         return new AuditEvent(id, timeMillis, actor, action, requestId, group, outcome, newDetail);
     }

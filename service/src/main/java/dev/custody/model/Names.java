@@ -11,6 +11,8 @@ public final class Names {
     private static final String DRILL_SUFFIX = ".drill";
     private static final String FORK_SUFFIX = "-fork";
     private static final String ROW_SEPARATOR = "#";
+    private static final String JOB_NUMBER_SEPARATOR = "~";
+    private static final Pattern JOB_NUMBER = Pattern.compile(JOB_NUMBER_SEPARATOR + "(\\d+)");
     private static final Pattern BACKUP_ID = Pattern.compile(".+\\.e\\d+-[0-9a-f]{8}");
     private static final Pattern VALID_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
@@ -78,6 +80,21 @@ public final class Names {
     /** No client can choose such an ID, because of its separator. The IDs that a group derives have a slash. */
     public static String formatRowRequestId(String jobRequestId, int rowIndex) {
         return jobRequestId + ROW_SEPARATOR + rowIndex;
+    }
+
+    /** Returns the ID under which groups record the job {@code requestId:jobNumber}. No client can choose it. */
+    public static String addJobNumber(String requestId, String jobNumber) {
+        return requestId + JOB_NUMBER_SEPARATOR + jobNumber;
+    }
+
+    /** Returns the ID that the job's submitter chose, which is the same in both regions. */
+    public static String removeJobNumber(String groupRequestId) {
+        return JOB_NUMBER.matcher(groupRequestId).replaceFirst("");
+    }
+
+    /** Converts the result of {@link #addJobNumber} to the job's key. Any other ID is unchanged. */
+    public static String formatJobKey(String groupRequestId) {
+        return JOB_NUMBER.matcher(groupRequestId).replaceFirst(":$1");
     }
 
     /** Returns whether {@code requestId} is that of a job's second or later row for one group. */

@@ -116,4 +116,16 @@ public record RecoveryTimeline(
                 activeMillis,
                 newStartup);
     }
+
+    public RecoveryTimeline withRequestId(String newRequestId) {
+        return new RecoveryTimeline(
+                newRequestId,
+                epoch,
+                jobDependencies,
+                snapshotAgeMillis,
+                stopMillis,
+                releaseMillis,
+                activeMillis,
+                startup);
+    }
 }

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.custody.api.model.ApiError;
+import dev.custody.api.model.AuditPage;
+import dev.custody.api.model.BackupList;
+import dev.custody.api.model.BackupView;
 import dev.custody.api.model.JobView;
 import dev.custody.api.model.MissingReplica;
 import dev.custody.config.InvalidFileException;
@@ -15,6 +18,7 @@ import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.rpc.AttachedClient;
 import dev.custody.group.rpc.RegionAttachments;
 import dev.custody.model.AuditEvent;
+import dev.custody.model.Backup;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.JobAction;
 import dev.custody.model.Outcome;
@@ -31,6 +35,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -218,6 +223,54 @@ class LimitedTokenTest {
                 .extracting(JobView.Result::group)
                 .containsExactly("shop");
         assertThat(api.jobStore.findJob("incident:3")).isNull();
+    }
+
+    @Test
+    void separatesTheRecordsOfTwoJobsWithOneRequestId() {
+        submitPayrollJob();
+        api.post("/v1/jobs", formatPause("shop"), JobView.class);
+        addRecordsOfJob("incident", "payroll");
+        addRecordsOfJob("incident:2", "shop");
+
+        assertRecordsBelongTo("incident", "shop");
+        api.authorization = unlimitedAuthorization;
+        assertRecordsBelongTo("incident", "payroll");
+        assertRecordsBelongTo("incident:2", "shop");
+    }
+
+    /** Adds a backup and an audit event under the request ID that the job sends to its group. */
+    private void addRecordsOfJob(String jobKey, String groupName) {
+        String requestId = api.jobStore.findJob(jobKey).formatRowRequestId(0);
+        FakeRegion.Group group = api.region.getGroup(groupName);
+        group.backups = List.of(new Backup(
+                groupName + ".e1-0000002a",
+                groupName,
+                "north",
+                1,
+                List.of(1L),
+                new UUID(1, 1),
+                0,
+                1,
+                requestId,
+                "operator",
+                group.spec,
+                0,
+                null,
+                Backup.Cause.STAND_DOWN,
+                false));
+        api.auditTrail.submitEvents(
+                List.of(new AuditEvent(jobKey, 1, "operator", "resync", requestId, groupName, "done", "")), () -> {});
+    }
+
+    private void assertRecordsBelongTo(String requestId, String groupName) {
+        assertThat(api.get("/v1/backups?created_by=" + requestId, BackupList.class)
+                        .backups())
+                .extracting(BackupView::group, BackupView::requestId)
+                .containsExactly(tuple(groupName, requestId));
+        assertThat(api.get("/v1/audit?action=resync&request_id=" + requestId, AuditPage.class)
+                        .events())
+                .extracting(AuditEvent::group, AuditEvent::requestId)
+                .containsExactly(tuple(groupName, requestId));
     }
 
     @Test

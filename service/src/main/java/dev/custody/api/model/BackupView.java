@@ -103,6 +103,17 @@ public record BackupView(
             Map<String, String> groupLabels,
             boolean groupDeleted,
             boolean deletionPending) {
+        return describeBackup(backup, backup.requestId(), regionName, groupLabels, groupDeleted, deletionPending);
+    }
+
+    /** {@code requestId} is the ID by which the caller addresses the request that made {@code backup}. */
+    public static BackupView describeBackup(
+            Backup backup,
+            String requestId,
+            String regionName,
+            Map<String, String> groupLabels,
+            boolean groupDeleted,
+            boolean deletionPending) {
         return new BackupView(
                 backup.id(),
                 backup.group(),
@@ -114,7 +125,7 @@ public record BackupView(
                 backup.sealTimeMillis(),
                 backup.divergedBytes(),
                 backup.differingBytes(),
-                backup.requestId(),
+                requestId,
                 backup.operator(),
                 backup.spec(),
                 backup.cause(),

@@ -52,6 +52,10 @@ public record Job(
         return definition.requestId();
     }
 
+    public String getGroupRequestId() {
+        return definition.getGroupRequestId();
+    }
+
     public String getKey() {
         return definition.getKey();
     }
@@ -76,8 +80,8 @@ public record Job(
     /** A group acts once for each request ID, so each of its rows after the first has an ID of its own. */
     public String formatRowRequestId(int groupIndex) {
         return groupIndex > 0 && getGroupName(groupIndex).equals(getGroupName(groupIndex - 1))
-                ? Names.formatRowRequestId(getRequestId(), groupIndex)
-                : getRequestId();
+                ? Names.formatRowRequestId(getGroupRequestId(), groupIndex)
+                : getGroupRequestId();
     }
 
     public boolean isFinished() {
@@ -205,7 +209,7 @@ public record Job(
 
     public GroupRequest.PrioritizeResync createPriorityRequest(int groupIndex) {
         return new GroupRequest.PrioritizeResync(
-                getRequestId(), priorities.findPriority(groupIndex), priorities.version());
+                getGroupRequestId(), priorities.findPriority(groupIndex), priorities.version());
     }
 
     GroupRequest.AwaitServers createServerWait(int groupIndex, CommandResult result) {

@@ -2,6 +2,7 @@ package dev.custody.control.jobs;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.custody.model.Names;
 import dev.custody.model.PlannedCustody;
 import dev.custody.model.Stored;
 import java.util.List;
@@ -26,9 +27,16 @@ public record JobDefinition(
         this(requestId, parameters, operator, submitTimeMillis, groups, null, null);
     }
 
-    /** Returns what identifies the job in the {@link JobStore}. The groups know it only by its request ID. */
+    /** Returns what identifies the job in the {@link JobStore}. */
     public String getKey() {
         return requireNonNullElse(alternateKey, requestId);
+    }
+
+    /** Returns what identifies the job in its groups, and so in their backups, audit events and timelines in both regions. */
+    public String getGroupRequestId() {
+        return alternateKey == null
+                ? requestId
+                : Names.addJobNumber(requestId, alternateKey.substring(requestId.length() + 1));
     }
 
     /**

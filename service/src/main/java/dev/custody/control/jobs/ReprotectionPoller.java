@@ -35,7 +35,7 @@ final class ReprotectionPoller {
             return;
         }
         lastPollMillis = loop.getMonotonicMillis();
-        var request = new GroupRequest.GetResyncProgress(job.getRequestId());
+        var request = new GroupRequest.GetResyncProgress(job.getGroupRequestId());
         for (int groupIndex : job.listAwaitedGroups()) {
             groupClient
                     .call(Names.deriveGroupId(job.getGroupName(groupIndex)), request, CALL_TIMEOUT)

@@ -299,7 +299,7 @@ public final class BackupDeletions {
     }
 
     private static String parseJobId(AttemptRun run) {
-        return Names.parseJobRequestId(run.attempt().requestId());
+        return Names.removeJobNumber(Names.parseJobRequestId(run.attempt().requestId()));
     }
 
     private @Nullable Refusal checkLocalCopy(String backupId) {

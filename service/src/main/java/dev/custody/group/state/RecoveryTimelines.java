@@ -19,10 +19,12 @@ public final class RecoveryTimelines {
         return timelines.isEmpty() ? null : timelines.getLast();
     }
 
-    /** The ID {@code automatic} matches every automatic takeover. */
+    /** The ID {@code automatic} matches every automatic takeover. A numbered job also matches the IDs that the API shows for it. */
     public @Nullable RecoveryTimeline findLatest(String requestId) {
         return timelines.reversed().stream()
                 .filter(timeline -> timeline.requestId().equals(requestId)
+                        || Names.formatJobKey(timeline.requestId()).equals(requestId)
+                        || Names.removeJobNumber(timeline.requestId()).equals(requestId)
                         || Names.parseJobRequestId(timeline.requestId()).equals(requestId))
                 .findFirst()
                 .orElse(null);

@@ -151,7 +151,8 @@ public final class RequestTable {
         return entries.values().stream()
                 .anyMatch(entry -> entry.action() == JobAction.DELETE_BACKUP
                         && entry.hasActed()
-                        && Names.parseJobRequestId(entry.requestId()).equals(jobRequestId));
+                        && Names.removeJobNumber(Names.parseJobRequestId(entry.requestId()))
+                                .equals(jobRequestId));
     }
 
     /** Returns whether a request here made the backup, and none has deleted it since. Entries are dropped oldest first. */

@@ -37,7 +37,7 @@ public final class ServerEnvironment {
 
     static Map<String, String> createHookVariables(Hooks.Event event, String region) {
         Map<String, String> variables = createGroupVariables(event.groupName(), region, event.epoch());
-        variables.put("CUSTODY_REQUEST_ID", event.requestId());
+        variables.put("CUSTODY_REQUEST_ID", Names.removeJobNumber(event.requestId()));
         List<Map.Entry<String, String>> servers = List.copyOf(event.hosts().entrySet());
         variables.put("CUSTODY_SERVER_COUNT", Integer.toString(servers.size()));
         for (int serverIndex = 0; serverIndex < servers.size(); serverIndex++) {
