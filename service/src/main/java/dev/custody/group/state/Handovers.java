@@ -218,9 +218,12 @@ public final class Handovers {
 
     /** The source could otherwise reconnect to a disk that has no target connection, or that was added after the declaration. */
     private static void claimRemainingDisks(Handover handover, long instanceNumber, GroupState state) {
-        Layout layout = requireNonNull(state.getChain().getLayout());
-        for (String diskName :
-                requireNonNull(layout.spec().findServer(handover.serverName())).listDiskNames()) {
+        Layout layout = state.getChain().getLayout();
+        ServerSpec server = layout == null ? null : layout.spec().findServer(handover.serverName());
+        if (layout == null || server == null) {
+            return;
+        }
+        for (String diskName : server.listDiskNames()) {
             int diskNumber = layout.diskNames().indexOf(diskName);
             if (!handover.targets().containsKey(diskNumber)
                     && state.getOwners().canClaimDisk(diskNumber, instanceNumber)) {
