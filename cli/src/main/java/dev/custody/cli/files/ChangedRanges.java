@@ -8,6 +8,24 @@ import java.util.List;
 
 /** A disk's changed ranges, which are sorted and disjoint. */
 record ChangedRanges(List<Range> ranges) {
+    /** Returns the union with {@code addedRanges}, which can overlap, and whose offsets count from {@code baseOffset}. */
+    ChangedRanges addRanges(long baseOffset, List<Range> addedRanges) {
+        List<Range> sortedRanges = new ArrayList<>(ranges);
+        addedRanges.forEach(
+                range -> sortedRanges.add(new Range(baseOffset + range.offsetBytes(), range.lengthBytes())));
+        sortedRanges.sort(Comparator.comparingLong(Range::offsetBytes));
+        List<Range> union = new ArrayList<>();
+        long coveredOffset = 0;
+        for (Range range : sortedRanges) {
+            long startOffset = Math.max(coveredOffset, range.offsetBytes());
+            coveredOffset = Math.max(coveredOffset, range.offsetBytes() + range.lengthBytes());
+            if (startOffset < coveredOffset) {
+                union.add(new Range(startOffset, coveredOffset - startOffset));
+            }
+        }
+        return new ChangedRanges(union);
+    }
+
     List<Range> listWithin(long offset, long length) {
         int searchResult =
                 Collections.binarySearch(ranges, new Range(offset, 0), Comparator.comparingLong(Range::offsetBytes));

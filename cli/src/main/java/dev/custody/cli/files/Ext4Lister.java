@@ -1,9 +1,13 @@
 package dev.custody.cli.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.custody.api.model.BackupChanges.Range;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
@@ -36,29 +40,52 @@ final class Ext4Lister extends InodeLister {
 
     private static final long ENCRYPT_FLAG = 0x800;
 
+    private static final Pattern JOURNALED_BLOCK = Pattern.compile("FS block (\\d+) logged at");
+
     private long blockBytes;
+    private List<Range> replayedRanges = List.of();
 
     @Override
     public @Nullable String recoverImage(Programs programs, Path image) throws IOException {
         String superblock = programs.readOutput(Set.of(0), "dumpe2fs", "-h", image.toString());
+        blockBytes = Long.parseLong(programs.readOutput(
+                Set.of(0), "blkid", "--probe", "--match-tag=BLOCK_SIZE", "--output=value", image.toString()));
         String features = joinMatches(FEATURES, superblock);
         if (!features.contains("needs_recovery")) {
             return null;
         } else if (!superblock.contains("\nJournal inode:")) {
             return "the journal is on another device, and is not replayed";
         }
+        replayedRanges = programs.runProgram(
+                List.of("debugfs", "-c", "-R", "logdump -a", image.toString()),
+                List.of(),
+                Set.of(0),
+                stdout -> new Scanner(stdout, ISO_8859_1)
+                        .findAll(JOURNALED_BLOCK)
+                        .map(block -> new Range(Long.parseLong(block.group(1)) * blockBytes, blockBytes))
+                        .toList());
+        String dumpErrors = DEBUGFS_BANNER
+                .matcher(programs.readLastMessages())
+                .replaceAll("")
+                .strip();
         String output = programs.readOutput(Set.of(0, 1), "e2fsck", "-p", "-E", "journal_only", image.toString());
         if (features.contains("fast_commit")) {
             return "the journal can hold fast commits, which only the kernel replays correctly";
         }
         Matcher failure = REPLAY_FAILURE.matcher(output + "\n" + programs.readLastMessages());
-        return failure.find() ? "the journal cannot be replayed: " + failure.group() : null;
+        if (failure.find()) {
+            return "the journal cannot be replayed: " + failure.group();
+        }
+        return dumpErrors.isEmpty() ? null : "the journal's blocks cannot be listed: " + dumpErrors;
+    }
+
+    @Override
+    public List<Range> listReplayedRanges() {
+        return replayedRanges;
     }
 
     @Override
     public void listFiles(Programs programs, Path image, Consumer<Entry> consumer) throws IOException {
-        blockBytes = Long.parseLong(programs.readOutput(
-                Set.of(0), "blkid", "--probe", "--match-tag=BLOCK_SIZE", "--output=value", image.toString()));
         walkTree(programs, List.of("debugfs", "-c", "-f", "-", image.toString()), DEBUGFS_BANNER, "2", consumer);
     }
 

@@ -68,7 +68,8 @@ final class FileContent {
         return false;
     }
 
-    private byte[] readChunk(long offset, int length) throws IOException {
+    /** The range must not cross the boundary of an extent. */
+    byte[] readChunk(long offset, int length) throws IOException {
         byte[] bytes = new byte[length];
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         long position = findPosition(offset);

@@ -1,5 +1,6 @@
 package dev.custody.cli.files;
 
+import dev.custody.api.model.BackupChanges.Range;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 interface FileLister {
     /** {@code volumeOffset} counts from the start of the file system. */
     record Extent(long fileOffset, long volumeOffset, long lengthBytes) {}
-
-    /** The metadata record that holds a small file's content, and the command that prints that content. */
-    record ResidentData(List<Extent> recordExtents, List<String> printCommand) {}
 
     /**
      * One file.
@@ -27,7 +25,6 @@ interface FileLister {
             String attributes,
             long sizeBytes,
             List<Extent> extents,
-            @Nullable ResidentData residentData,
             @Nullable String encryptedDirectory) {}
 
     /** Returns null for a {@code type}, as blkid names it, that cannot be read. */
@@ -43,6 +40,11 @@ interface FileLister {
     /** Replays the journal into {@code image} if possible. Returns why a listing can still lack changes, or null. */
     @Nullable
     String recoverImage(Programs programs, Path image) throws IOException;
+
+    /** The ranges of the image that {@link #recoverImage} may have overwritten, in any order. */
+    default List<Range> listReplayedRanges() {
+        return List.of();
+    }
 
     void listFiles(Programs programs, Path image, Consumer<Entry> consumer) throws IOException;
 }

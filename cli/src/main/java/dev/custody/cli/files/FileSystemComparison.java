@@ -3,13 +3,10 @@ package dev.custody.cli.files;
 import dev.custody.cli.files.DiskComparison.Change;
 import dev.custody.cli.files.DiskComparison.ChangedFile;
 import dev.custody.cli.files.FileLister.Entry;
-import dev.custody.cli.files.FileLister.ResidentData;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,10 +27,12 @@ final class FileSystemComparison {
     private record EntryPair(Entry base, Entry later) {}
 
     private final Programs programs;
-    private final ChangedRanges changes;
     private final long partitionOffset;
     private final List<ChangedFile> files = new ArrayList<>();
     private final Set<String> omissions = new LinkedHashSet<>();
+
+    /** Grows by the blocks that a journal replays, which differ from the disk's. */
+    private ChangedRanges changes;
 
     FileSystemComparison(Programs programs, ChangedRanges changes, long partitionOffset) {
         this.programs = programs;
@@ -54,9 +53,7 @@ final class FileSystemComparison {
             Entry baseEntry = baseEntries.remove(entry.path());
             if (baseEntry == null || !baseEntry.attributes().equals(entry.attributes())) {
                 addFile(entry, baseEntry == null ? Change.ADDED : Change.MODIFIED);
-            } else if (entry.residentData() != null
-                    || countWrittenBytes(entry) > 0
-                    || !baseEntry.extents().equals(entry.extents())) {
+            } else if (countWrittenBytes(entry) > 0 || !baseEntry.extents().equals(entry.extents())) {
                 undecidedPairs.add(new EntryPair(baseEntry, entry));
             }
         });
@@ -80,6 +77,7 @@ final class FileSystemComparison {
             return;
         }
         String omission = side.lister().recoverImage(programs, side.image());
+        changes = changes.addRanges(partitionOffset, side.lister().listReplayedRanges());
         if (omission != null) {
             omissions.add("in the %s snapshot, %s".formatted(sideName, omission));
         }
@@ -92,28 +90,12 @@ final class FileSystemComparison {
 
     private boolean hasDifferentContent(EntryPair pair, FileChannel baseImage, FileChannel laterImage)
             throws IOException {
-        ResidentData baseData = pair.base().residentData();
-        ResidentData laterData = pair.later().residentData();
-        if (baseData == null || laterData == null) {
-            return new FileContent(baseImage, pair.base().extents())
-                    .differsFrom(
-                            new FileContent(laterImage, pair.later().extents()),
-                            pair.later().sizeBytes(),
-                            changes,
-                            partitionOffset);
-        }
-        // A record also changes with the access time.
-        return new FileContent(baseImage, baseData.recordExtents())
-                        .differsFrom(
-                                new FileContent(laterImage, laterData.recordExtents()),
-                                Long.MAX_VALUE,
-                                changes,
-                                partitionOffset)
-                && !Arrays.equals(readContent(baseData), readContent(laterData));
-    }
-
-    private byte[] readContent(ResidentData data) throws IOException {
-        return programs.runProgram(data.printCommand(), List.of(), Set.of(0), InputStream::readAllBytes);
+        return new FileContent(baseImage, pair.base().extents())
+                .differsFrom(
+                        new FileContent(laterImage, pair.later().extents()),
+                        pair.later().sizeBytes(),
+                        changes,
+                        partitionOffset);
     }
 
     private void addFile(Entry entry, Change change) {

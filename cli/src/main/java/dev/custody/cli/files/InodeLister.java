@@ -96,12 +96,7 @@ abstract class InodeLister implements FileLister {
                         encryptedDirectory == null && inode.isEncrypted() ? query.path() : encryptedDirectory));
             } else {
                 consumer.accept(new Entry(
-                        query.path(),
-                        inode.attributes(),
-                        inode.sizeBytes(),
-                        inode.extents(),
-                        null,
-                        encryptedDirectory));
+                        query.path(), inode.attributes(), inode.sizeBytes(), inode.extents(), encryptedDirectory));
             }
         }
         return nextQueries;

@@ -20,7 +20,7 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 
-/** Reads NTFS with The Sleuth Kit's fiwalk. Only Windows can replay its journal. */
+/** Reads NTFS's names and attributes with The Sleuth Kit's fiwalk. Only Windows can replay its journal. */
 final class NtfsLister implements FileLister {
     private static final List<String> ATTRIBUTE_NAMES = List.of("inode", "seq", "filesize", "mtime", "ctime");
     private static final Set<String> OTHER_FIELD_NAMES = Set.of("filename", "name_type");
@@ -34,16 +34,11 @@ final class NtfsLister implements FileLister {
     /** The exit codes of ntfs-3g.probe for a hibernated volume, and for one that was not unmounted. */
     private static final Set<Integer> UNCLEAN_EXIT_CODES = Set.of(14, 15);
 
-    private static final Pattern RECORD_SIZE = Pattern.compile("Size of MFT Entries: (\\d+)");
+    private static final Pattern GEOMETRY = Pattern.compile("(?s)Size of MFT Entries: (\\d+).*?Cluster Size: (\\d+)");
 
+    /** Only the master file table has {@code extents}. */
     private record FileObject(
-            String path,
-            String nameType,
-            long recordNumber,
-            String attributes,
-            long sizeBytes,
-            List<Extent> extents,
-            boolean isResident) {}
+            String path, String nameType, long recordNumber, String attributes, List<Extent> extents) {}
 
     @Override
     public @Nullable String recoverImage(Programs programs, Path image) throws IOException {
@@ -66,44 +61,25 @@ final class NtfsLister implements FileLister {
                 .findFirst()
                 .orElseThrow(() -> new IOException("fiwalk found no master file table"))
                 .extents();
-        Matcher recordSize = RECORD_SIZE.matcher(programs.readOutput(Set.of(0), "fsstat", image.toString()));
-        if (!recordSize.find()) {
-            throw new IOException("fsstat printed no size of the master file table's records");
+        Matcher geometry = GEOMETRY.matcher(programs.readOutput(Set.of(0), "fsstat", image.toString()));
+        if (!geometry.find()) {
+            throw new IOException("fsstat printed no sizes of records and clusters");
         }
-        long recordBytes = Long.parseLong(recordSize.group(1));
+        NtfsStreams streams = NtfsStreams.readTable(
+                image, tableExtents, Integer.parseInt(geometry.group(1)), Long.parseLong(geometry.group(2)));
         for (FileObject file : files) {
             if (!SKIPPED_NAME_TYPES.contains(file.nameType())
                     && file.recordNumber() >= FIRST_USER_RECORD
                     && !file.path().startsWith("/$Extend/")) {
-                ResidentData residentData = file.isResident()
-                        ? new ResidentData(
-                                sliceExtents(tableExtents, file.recordNumber() * recordBytes, recordBytes),
-                                List.of(
-                                        "ntfscat",
-                                        "--force",
-                                        "--inode",
-                                        String.valueOf(file.recordNumber()),
-                                        image.toString()))
-                        : null;
+                NtfsStreams.Content content = streams.describeContent(file.recordNumber());
                 consumer.accept(new Entry(
-                        file.path(), file.attributes(), file.sizeBytes(), file.extents(), residentData, null));
+                        file.path(),
+                        file.attributes() + content.summary(),
+                        content.sizeBytes(),
+                        content.extents(),
+                        null));
             }
         }
-    }
-
-    private static List<Extent> sliceExtents(List<Extent> extents, long offset, long length) {
-        List<Extent> parts = new ArrayList<>();
-        for (Extent extent : extents) {
-            long startOffset = Math.max(offset, extent.fileOffset());
-            long endOffset = Math.min(offset + length, extent.fileOffset() + extent.lengthBytes());
-            if (startOffset < endOffset) {
-                parts.add(new Extent(
-                        startOffset - offset,
-                        extent.volumeOffset() + startOffset - extent.fileOffset(),
-                        endOffset - startOffset));
-            }
-        }
-        return parts;
     }
 
     private static List<FileObject> parseDocument(InputStream document) throws IOException {
@@ -128,7 +104,6 @@ final class NtfsLister implements FileLister {
     private static FileObject parseFile(XMLStreamReader reader) throws XMLStreamException, IOException {
         Map<String, String> fields = new HashMap<>();
         List<Extent> extents = new ArrayList<>();
-        boolean isResident = false;
         while (reader.next() != XMLStreamReader.END_ELEMENT
                 || !reader.getLocalName().equals("fileobject")) {
             String name = reader.isStartElement() ? reader.getLocalName() : "";
@@ -137,9 +112,7 @@ final class NtfsLister implements FileLister {
                 fields.put(name, reader.getElementText());
             } else if (name.equals("byte_run")) {
                 String offset = reader.getAttributeValue(null, "img_offset");
-                if ("resident".equals(reader.getAttributeValue(null, "type"))) {
-                    isResident = true;
-                } else if (offset != null) {
+                if (offset != null) {
                     String length = Objects.requireNonNullElse(
                             reader.getAttributeValue(null, "len"), reader.getAttributeValue(null, "uncompressed_len"));
                     extents.add(new Extent(
@@ -150,9 +123,8 @@ final class NtfsLister implements FileLister {
             }
         }
         String path = FileNames.unescapeBytes(new String(("/" + fields.get("filename")).getBytes(UTF_8), ISO_8859_1));
-        String sizeBytes = fields.get("filesize");
         String recordNumber = fields.get("inode");
-        if (sizeBytes == null || recordNumber == null) {
+        if (!fields.containsKey("filesize") || recordNumber == null) {
             throw new IOException("the record of %s cannot be read".formatted(FileNames.formatPath(path)));
         }
         return new FileObject(
@@ -160,8 +132,6 @@ final class NtfsLister implements FileLister {
                 fields.getOrDefault("name_type", ""),
                 Long.parseLong(recordNumber),
                 ATTRIBUTE_NAMES.stream().map(fields::get).toList().toString(),
-                Long.parseLong(sizeBytes),
-                extents,
-                isResident);
+                path.equals("/$MFT") ? extents : List.of());
     }
 }

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs {@code backup changes --files --since} on the images {@code earlier.img} and {@code later.img}. The command is a child
@@ -199,6 +201,68 @@ class ChangedFileListTest {
 
         assertThat(listFiles(listDifferingBlocks()))
                 .isEqualTo(new Report(ExitCode.DONE, List.of("modified /a\\b"), ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"earlier.img", "later.img"})
+    void listsExt4FileWhoseContentDiffersOnlyInJournal(String imageName) throws IOException {
+        createExt4Images("for name in a b c; do echo old >$name; done", "-b 4096");
+        ShellScripts.runScript(directory, """
+                for pair in a:new b:old; do
+                  echo "${pair#*:}" >block && truncate -s 4096 block
+                  block_number=$(debugfs -R "bmap /${pair%:*} 0" "$1")
+                  printf '%s\\n' journal_open "journal_write -b $block_number block" journal_close | debugfs -w -f - "$1"
+                done
+                """, imageName);
+
+        assertThat(listFiles(listDifferingBlocks())).isEqualTo(new Report(ExitCode.DONE, List.of("modified /a"), ""));
+    }
+
+    @Test
+    void listsNtfsFilesWhoseAlternateStreamsAloneDiffer() throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s 4M earlier.img
+                mkntfs -q -F -f earlier.img
+                add_file() {
+                  echo main >content && ntfscp earlier.img content "$1"
+                  echo "$2" >content && truncate -s "$3" content && ntfscp -N stream earlier.img content "$1"
+                }
+                add_file resident amount=100 20
+                add_file large amount=100 9000
+                add_file kept other 9000
+                LC_ALL=C sed s/amount=100/amount=900/g earlier.img >later.img
+                """);
+
+        assertThat(listFiles(listDifferingBlocks()))
+                .isEqualTo(new Report(ExitCode.DONE, List.of("modified /large", "modified /resident"), ""));
+    }
+
+    /** The Sleuth Kit omits all data of a file with a hole that is larger than the volume. */
+    @ParameterizedTest
+    @ValueSource(strings = {"4M", "1200M"})
+    void listsNtfsFileWhoseContentDiffersOnlyAfterLargeHole(String volumeSize) throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s "$1" earlier.img
+                mkntfs -q -F -f -c 4096 earlier.img
+                yes | head -c 8192 >content
+                for name in kept sparse; do
+                  ntfscp earlier.img content $name
+                  ntfsfallocate -o $((1100 << 20)) -l 8192 earlier.img $name
+                  # ntfsfallocate leaves the initialized size, which follows the allocated and the data size, at 8192.
+                  size='\\x00\\x20\\xc0\\x44\\x00\\x00\\x00\\x00'
+                  offset=$(head -c 1M earlier.img | LC_ALL=C grep -obUaP "$size$size\\K\\x00\\x20\\x00{6}" | cut -d: -f1)
+                  printf "$size" | dd of=earlier.img bs=1 seek="$offset" conv=notrunc
+                done
+                cp --sparse=always earlier.img later.img
+                cluster=$(ntfsinfo -v -F sparse earlier.img | awk '$1 == "0x44c00" {print $2}')
+                echo new | dd of=later.img bs=4096 seek=$((cluster)) conv=notrunc
+                echo $((cluster * 4096)) >offset
+                """, volumeSize);
+        long offset =
+                Long.parseLong(Files.readString(directory.resolve("offset")).strip());
+
+        assertThat(listFiles(List.of(new BackupChanges.Range(offset, BLOCK_BYTES))))
+                .isEqualTo(new Report(ExitCode.DONE, List.of("modified /sparse"), ""));
     }
 
     @Test
