@@ -3,10 +3,8 @@ import assert from 'node:assert/strict';
 import { findButton, listSuccessTexts, saveScreenshots, waitForText } from './browser.js';
 import { startSuite } from './suite.js';
 
-const { cluster, testPage } = await startSuite([
-  { name: 'orders' },
-  { name: 'ledger', recovery_points: [{ every: '5s', keep: '1h' }] },
-]);
+const LEDGER = { name: 'ledger', recovery_points: [{ every: '5s', keep: '1h' }] };
+const { cluster, testPage } = await startSuite([{ name: 'orders' }, LEDGER]);
 
 /** Follows the first link of the Backups page, and returns the backup's ID. @param {import('playwright-core').Page} page */
 async function openBackup(page) {
@@ -57,6 +55,21 @@ testPage(
     await cluster.runCommand('backup', 'delete', backups[0].id, '--yes');
   },
 );
+
+testPage('restores nothing in place if the group gains a disk under the dialog', 'groups?id=ledger', async (page) => {
+  const card = page.getByRole('region', { name: 'Recovery points in north' });
+  await card.getByTitle('the oldest').click();
+  await findButton(page, 'Restore in place…').click();
+  await waitForText(page, 'The result would be: restored from backup');
+  const disks = ['data', 'logs'].map((name) => ({ name, size: '1GiB' }));
+  await cluster.callApi('north', '/groups/apply', {
+    groups: [{ ...LEDGER, active_region: 'north', servers: [{ name: 'db', disks }] }],
+  });
+  await page.getByLabel('Type ledger to confirm').fill('ledger');
+  await findButton(page, 'Restore in place').click();
+  await waitForText(page, 'changed after the restore was confirmed');
+  assert.deepEqual((await cluster.runCommand('backup', 'list', 'ledger')).backups, []);
+});
 
 testPage('links a restore to the new group, also on its job’s page', 'backups', async (page) => {
   await openBackup(page);

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { summarizeDetail } from '../main/model/audit-events.js';
-import { isSplit, mergeFleet, mergeGroup } from '../main/model/fleet.js';
+import { isSplit, listKeywords, mergeFleet, mergeGroup } from '../main/model/fleet.js';
 import { formatBytes, formatDuration, formatDurationRange, formatRepair } from '../main/model/format.js';
 import { JOB_LIST_LIMIT, mergeJobLists, mergeJobs } from '../main/model/jobs.js';
 import { createPlanRow, describeWarning, findDecisionAfterTakeover } from '../main/model/plan.js';
@@ -65,6 +65,19 @@ test('keeps both last answers when neither region answers', () => {
     createPoll('south', createStatus('standby', 1), error),
   ];
   assert.equal(mergeFleet(polls).groups[0].sides.size, 2);
+});
+
+test('selects a group by a label that only one region has', () => {
+  const labelled = createStatus('active', 1, { labels: { tier: 'gold' } });
+  const unlabelled = createStatus('standby', 1);
+  for (const [north, south] of [
+    [labelled, unlabelled],
+    [unlabelled, labelled],
+    [null, labelled],
+  ]) {
+    const [group] = mergeFleet([createPoll('north', north), createPoll('south', south)]).groups;
+    assert.deepEqual(listKeywords(group), ['orders', 'tier=gold']);
+  }
 });
 
 test('tells a split from a handover and from a finished stand-down', () => {

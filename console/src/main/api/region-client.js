@@ -101,6 +101,11 @@ export class RegionClient {
     this.#token = token;
   }
 
+  /** @returns {Promise<Schema<'RegionView'>>} */
+  getRegion() {
+    return this.#callApi('/region');
+  }
+
   /** @returns {Promise<Schema<'GroupList'>>} */
   listGroups() {
     return this.#callApi('/groups');

@@ -41,6 +41,9 @@ import { ResultTable } from './job-tables.js';
 const REFUSAL_PAGE_ROW_COUNT = 3;
 const SECONDS_PER_DAY = 86_400;
 
+/** Below it, a node of release 0.4.0 can get the request, and rejects `confirmed_messages`. */
+const CONFIRMED_MESSAGES_FEATURE_LEVEL = 2;
+
 /** These are refused for a group whose custody has changed since the check. @type {Schema<'JobAction'>[]} */
 const CUSTODY_ACTIONS = ['takeover', 'failover', 'restore_in_place'];
 
@@ -67,8 +70,8 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
 
   const clearsEntries = proposal.action === 'clear_attachments';
 
-  /** @param {JobScope} scope @param {boolean} dryRun @param {Epochs | null} epochs */
-  const submitJob = ({ region, names }, dryRun, epochs) =>
+  /** @param {JobScope} scope @param {boolean} dryRun @param {Epochs | null} epochs @param {Record<string, string> | null} messages */
+  const submitJob = ({ region, names }, dryRun, epochs, messages = null) =>
     getClient(session, region).submitJob({
       request_id: requestId,
       action: proposal.action,
@@ -93,7 +96,7 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
         at: null,
       },
       ...(epochs && { confirmed_groups: epochs }),
-      ...(clearsEntries && !dryRun && { confirmed_messages: mapCheckedMessages() }),
+      ...(messages && { confirmed_messages: messages }),
       ...(proposal.force && { force: true }),
       dry_run: dryRun,
     });
@@ -128,8 +131,18 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
   const { isRunning, error, runOperation } = useOperation();
   const blocker = findBlocker();
 
-  /** The region clears only the entries that these messages name. @returns {Record<string, string>} */
-  function mapCheckedMessages() {
+  /**
+   * A clear or a restore in place makes only the changes that these messages name.
+   * @returns {Promise<Record<string, string> | null>}
+   */
+  async function mapCheckedMessages() {
+    if (!clearsEntries && proposal.action !== 'restore_in_place') {
+      return null;
+    }
+    const { feature_level: featureLevel } = await getClient(session, scopes[0].region).getRegion();
+    if (featureLevel < CONFIRMED_MESSAGES_FEATURE_LEVEL) {
+      return null;
+    }
     return Object.fromEntries(checkedJobs.flatMap((job) => job.results).map(({ group, message }) => [group, message]));
   }
 
@@ -176,7 +189,10 @@ function JobDialog({ session, proposal, onSubmit, onClose }) {
       return;
     }
     submittedRequestId.current = requestId;
-    const jobs = await submitJobs(checkedScopes, false, check.data?.epochs ?? null);
+    const messages = await mapCheckedMessages();
+    const jobs = await Promise.all(
+      checkedScopes.map((scope) => submitJob(scope, false, check.data?.epochs ?? null, messages)),
+    );
     onSubmit({
       title: proposal.title,
       noun,
