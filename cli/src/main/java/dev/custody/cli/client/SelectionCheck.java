@@ -28,7 +28,7 @@ public final class SelectionCheck {
     /**
      * What the comparison has found.
      *
-     * @param omittedNames the groups that match in one region, and lack a row in a region that should have one
+     * @param omittedNames the groups that match in one region, or for a repeat in both, and lack a row in a region that should have one
      * @param isComplete false if a region or a group did not answer, so that others may be omitted too
      */
     public record Result(List<String> omittedNames, boolean isComplete) {}
@@ -66,8 +66,12 @@ public final class SelectionCheck {
         return check;
     }
 
-    /** Never throws for a region's failure, because {@code job} has acted regardless. */
-    public Result compareWithJob(JobView job) {
+    /**
+     * Never throws for a region's failure, because {@code job} has acted regardless.
+     *
+     * @param mayBeRepeat whether {@code job} can have selected its groups at an earlier attempt, by the labels of that time
+     */
+    public Result compareWithJob(JobView job, boolean mayBeRepeat) {
         Map<String, Map<String, GroupView.@Nullable Status>> statusesByGroup = new HashMap<>();
         for (var listing : listings.entrySet()) {
             GroupList list = BackgroundTasks.awaitResult(
@@ -95,7 +99,10 @@ public final class SelectionCheck {
             }
             if (statuses.containsValue(null)) {
                 isComplete = false;
-            } else if (countMatches(statuses.values()) == 1) {
+            } else if (countMatches(statuses.values()) == 1
+                    || (mayBeRepeat
+                            && !rowCounts.containsKey(group.getKey())
+                            && matchesInBothRegions(statuses.values()))) {
                 omittedNames.add(group.getKey());
             }
         }
@@ -132,6 +139,11 @@ public final class SelectionCheck {
         if (order.action() != JobAction.TAKEOVER) {
             listings.values().forEach(BackgroundTasks::awaitResult);
         }
+    }
+
+    private boolean matchesInBothRegions(Collection<GroupView.@Nullable Status> statuses) {
+        return countMatches(statuses) > 1
+                && statuses.stream().anyMatch(status -> status != null && !Boolean.TRUE.equals(status.deleted()));
     }
 
     private long countMatches(Collection<GroupView.@Nullable Status> statuses) {

@@ -237,7 +237,7 @@ abstract class JobCommand extends ClusterCommand {
             reportOmittedGroups(order, job);
             reportSelectionGaps(
                     order,
-                    selectionCheck.compareWithJob(job),
+                    selectionCheck.compareWithJob(job, changeOptions.hasExplicitRequestId()),
                     regions.getFirst().getRegionName());
         }
         int exitCode = new JobReport(job).computeExitCode();
@@ -269,8 +269,12 @@ abstract class JobCommand extends ClusterCommand {
         if (!gaps.omittedNames().isEmpty()) {
             hasOmittedGroups = true;
             reportIncomplete(
-                    "left out, because they match the selection in only one region: %s. Select them by name, with a new request ID"
-                            .formatted(NameLists.abbreviateNames(gaps.omittedNames())));
+                    "left out, because they match the selection in only one region%s: %s. Select them by name, with a new request ID"
+                            .formatted(
+                                    changeOptions.hasExplicitRequestId()
+                                            ? ", or only since the request's first attempt"
+                                            : "",
+                                    NameLists.abbreviateNames(gaps.omittedNames())));
         }
         if (!gaps.isComplete()) {
             output.printWarning(

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both regions know the label of "orders", and only south, which is active, knows that of "billing". */
@@ -89,6 +90,32 @@ class UnmirroredLabelTest {
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
         assertThat(result.stderr()).contains("billing");
+    }
+
+    /** The first attempt took only "orders". The label of "billing" has reached north since. */
+    @ParameterizedTest
+    @CsvSource({"true, 4", "false, 0"})
+    void repeatNamesOmittedGroupAfterLabelIsMirrored(boolean hasBillingLabel, int expectedExitCode) {
+        for (FakeNode node : List.of(cluster.north, cluster.south)) {
+            boolean isNorth = node.equals(cluster.north);
+            CustodyState state = isNorth ? CustodyState.STANDBY : CustodyState.ACTIVE;
+            GroupView billing = createView("billing", state, 2, Protection.PROTECTED, 0.0);
+            GroupView orders = createView("orders", state, 2, Protection.PROTECTED, 0.0);
+            setGroups(
+                    node,
+                    isNorth ? "north" : "south",
+                    List.of(hasBillingLabel ? addLabel(billing) : billing, addLabel(orders)));
+        }
+        cluster.north.setHandler(
+                "/v1/jobs",
+                _ -> createJob("north", JobAction.TAKEOVER, null, Map.of(), createResult("orders", Outcome.DONE)));
+
+        FakeCluster.Result result = cluster.runCommand(
+                "takeover --region north --force --selector tier=gold --yes --no-wait --request-id",
+                ApiSamples.REQUEST_ID);
+
+        assertThat(result.exitCode()).as(result.stderr()).isEqualTo(expectedExitCode);
+        assertThat(result.stderr().contains("billing")).as(result.stderr()).isEqualTo(hasBillingLabel);
     }
 
     private void assertNoSilentOmission(JobAction action, String commandLine) {
