@@ -55,6 +55,8 @@ record GroupDescriber(
         GroupSpec spec = findSpec();
         Retained fork = custody.current().isStandby() ? null : state.findLikelyFork();
         DeltaBacklog backlog = mirror.getSender().describeBacklog(0);
+        // The age only grows within this call, so a protection that is computed after it holds for it too.
+        Double ageSeconds = mirror.computeAgeSeconds();
         return new GroupReply.Status(
                 context.getGroupName(),
                 context.getLog().listDamagedNodes(),
@@ -68,7 +70,7 @@ record GroupDescriber(
                 describeProtection(),
                 stallDetector.findStall(),
                 mirror.computeLagSeconds(),
-                mirror.computeAgeSeconds(),
+                ageSeconds,
                 lag.computeRestriction(),
                 lag.findSuspension(),
                 divergedSize.changedBytes(),

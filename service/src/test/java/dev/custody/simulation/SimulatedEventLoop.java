@@ -29,6 +29,7 @@ public final class SimulatedEventLoop implements EventLoop {
     private LongSupplier holdCounter = () -> 0;
     private Consumer<Runnable> callbackHolder = _ -> {};
     private final Map<Class<?>, Duration> timerDelaysByOwner = new HashMap<>();
+    private Runnable clockReadListener = () -> {};
     private long wallClockOffsetMillis;
     private double clockRate = 1;
     private long resumeMillis = -1;
@@ -108,6 +109,11 @@ public final class SimulatedEventLoop implements EventLoop {
         stepWallClock(duration);
     }
 
+    /** Runs {@code listener} before each read of the monotonic clock, so that time can pass within a task. */
+    public void setClockReadListener(Runnable listener) {
+        clockReadListener = listener;
+    }
+
     /** Changes the rate of the monotonic clock, without a step. Timers are unaffected. */
     public void setClockRate(double rate) {
         long nowMillis = getMonotonicMillis();
@@ -151,6 +157,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public long getMonotonicMillis() {
+        clockReadListener.run();
         return monotonicOriginMillis + (long) (scheduler.getTimeMillis() * clockRate);
     }
 
