@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every route that changes something acts once for a request ID. */
 class RepeatedRequestsTest {
@@ -213,6 +214,18 @@ class RepeatedRequestsTest {
         assertThat(maintenanceOrders).hasSize(1);
     }
 
+    /** The fake region carries out every recovery, as one does that has lost its quorum again. */
+    @Test
+    @ExpectedToFail(value = "a region recovery records no request ID", withExceptions = AssertionError.class)
+    void repeatedRegionRecoveryDoesNotActAfterSecondLossOfQuorum() {
+        var recovery = new Request("/v1/region/recover", "{'region': 'north', 'lost_members': ['north-3']}");
+        assertThat(sendRequest(recovery, "first").statusCode()).isEqualTo(200);
+
+        sendRequest(recovery, "first");
+
+        assertThat(maintenanceOrders).containsExactly("recoverRegion");
+    }
+
     private List<Object> listEffects() {
         return List.of(
                 List.copyOf(maintenanceOrders),
@@ -245,6 +258,9 @@ class RepeatedRequestsTest {
                     }
                     var _ = checkChange.get();
                     maintenanceOrders.add(method.getName());
+                    if (method.getName().equals("recoverRegion")) {
+                        return new Maintenance.RegionRecoveryResult(List.of("north-3"), "recovered");
+                    }
                     return method.getReturnType() == List.class
                             ? List.of()
                             : new Maintenance.NodeChange("n", false, 0, "order " + maintenanceOrders.size());

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
 import dev.custody.model.RpoHistory;
 import dev.custody.model.RpoHistory.Breach;
 import dev.custody.model.RpoHistory.Cause;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The recorded history of a group with an RPO of 60 s, against the times at which the test wrote and cut. */
 class RpoHistoryRecordingTest {
@@ -162,6 +165,25 @@ class RpoHistoryRecordingTest {
         assertThat(history.recorded().getFirst().startMillis()).isLessThan(stepMillis);
         assertThat(history.recorded().stream().mapToLong(Period::measureMillis).sum())
                 .isLessThan(60_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the record belongs to the name", withExceptions = AssertionError.class)
+    void newGroupDoesNotInheritRecordOfDeletedGroupWithItsName() {
+        GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
+        runFor(Duration.ofMinutes(1));
+        pair.runJob(pair.north, JobAction.DELETE_GROUP);
+        runFor(Duration.ofSeconds(30));
+        assertThat(pair.north.awaitStatus(GROUP_NAME).deleted()).isTrue();
+        long creationMillis = getTimeMillis();
+        assertThat(pair.north
+                        .awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false))
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        pair.awaitMirrored();
+
+        assertThat(readHistory(pair.north).recorded()).allMatch(period -> period.startMillis() >= creationMillis);
     }
 
     private static void assertRecorded(RpoHistory history, long startMillis, long endMillis) {

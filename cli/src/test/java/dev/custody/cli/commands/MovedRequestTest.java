@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North has handled a request, which is repeated now that south is active. */
 @Timeout(120)
@@ -80,6 +82,31 @@ class MovedRequestTest {
 
         assertThat(cluster.south.listRequests(path)).as(result.stderr()).hasSize(expectedRequestCount);
         assertThat(result.exitCode()).isEqualTo(expectedRequestCount == 0 ? ExitCode.REFUSED : ExitCode.DONE);
+    }
+
+    /** See journal/bugs/repeated-server-command-acts-in-survivor.md. */
+    @Test
+    @ExpectedToFail(value = "only the lost region knows the request", withExceptions = AssertionError.class)
+    void serverChangeDoesNotActAgainAfterItsRegionIsLost() {
+        String path = "/v1/groups/orders/servers/db";
+        String commandLine = "attachment handover orders/db --complete --json --region %s --request-id";
+        var server = new ServerStatus("orders", "db", null, null, null, null, false);
+        cluster.north.setHandler("/v1/servers", _ -> new ServerList("north", List.of(server), List.of()));
+        cluster.north.setHandler(path, _ -> new ServerChangeView(false, server));
+        cluster.south.setHandler("/v1/audit", _ -> new AuditPage("south", List.of(), null));
+        cluster.south.setHandler("/v1/servers", _ -> new ServerList("south", List.of(), List.of()));
+        cluster.runCommand(commandLine.formatted("north"), REQUEST_ID);
+        cluster.north.crashNode();
+        cluster.south.setHandler("/v1/servers", _ -> new ServerList("south", List.of(server), List.of()));
+        cluster.south.setHandler(path, _ -> new ServerChangeView(false, server));
+
+        cluster.runCommand(commandLine.formatted("south"), REQUEST_ID);
+
+        assertThat(List.of(
+                        cluster.north.listRequests(path).size(),
+                        cluster.south.listRequests(path).size()))
+                .as("the numbers of requests to north and south")
+                .containsExactly(1, 0);
     }
 
     private static JobView createPause(String regionName, JobView.Result... results) {
