@@ -29,6 +29,8 @@ final class RecoveryPort implements Closeable {
     private final ConnectionLimit<Thread> limit =
             new ConnectionLimit<>("recovery_port", DescriptorBudget.MAX_HANDSHAKE_COUNT, RecoveryPort::stopSender);
 
+    private volatile @Nullable Thread acceptor;
+
     RecoveryPort(InetSocketAddress address) throws IOException {
         listener.setReuseAddress(true);
         try {
@@ -70,7 +72,7 @@ final class RecoveryPort implements Closeable {
     }
 
     void start(Supplier<MemberReport> reportSource) {
-        Thread.ofPlatform().name("zookeeper-recovery-port").daemon().start(() -> {
+        acceptor = Thread.ofPlatform().name("zookeeper-recovery-port").daemon().start(() -> {
             while (!listener.isClosed()) {
                 try {
                     Socket socket = listener.accept();
@@ -87,9 +89,14 @@ final class RecoveryPort implements Closeable {
         });
     }
 
+    /** The port stays bound until the thread that is blocked on it has run. */
     @Override
     public void close() throws IOException {
         listener.close();
+        Thread thread = acceptor;
+        if (thread != null) {
+            stopSender(thread);
+        }
     }
 
     private void sendReport(Socket accepted, Supplier<MemberReport> reportSource) {

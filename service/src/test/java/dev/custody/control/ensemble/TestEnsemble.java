@@ -122,7 +122,7 @@ public final class TestEnsemble implements Closeable {
         assertThat(failures).isEmpty();
     }
 
-    private static synchronized int findFreePort() {
+    static synchronized int findFreePort() {
         while (true) {
             int port = nextPort++;
             assertThat(port).isLessThan(32_768);
