@@ -139,8 +139,8 @@ final class RegionRoutes {
                 requireNonNullElse(peer.featureLevel(), FeatureLevels.FIRST));
         return describeRegion(
                 peer.replace()
-                        ? region.replacePeer(identity, issuesOddEpochs, () -> call.beginChange(ChangeScope.REGION))
-                        : region.pairWith(identity, issuesOddEpochs, () -> call.beginChange(ChangeScope.REGION)));
+                        ? region.replacePeer(identity, issuesOddEpochs, () -> call.beginChange(ChangeScope.PAIRING))
+                        : region.pairWith(identity, issuesOddEpochs, () -> call.beginChange(ChangeScope.PAIRING)));
     }
 
     /** The peer may have returned while the operator was asked for confirmation. */

@@ -67,7 +67,7 @@ record WitnessRoutes(Region region, GroupCalls calls, NodeMonitor monitor) {
         if (call.getFlag(DRY_RUN)) {
             applyChange(region.getWitness(), change);
         } else {
-            region.updateWitness(current -> applyChange(current, change), () -> call.beginChange(ChangeScope.REGION));
+            region.updateWitness(current -> applyChange(current, change), () -> call.beginChange(ChangeScope.PAIRING));
         }
         return monitor.getWitnessStatus();
     }

@@ -31,9 +31,13 @@ public record ChangeScope(
         SAME_JOB
     }
 
-    /** Pairing, and the maintenance of nodes and replicas. */
+    /** The maintenance of nodes and replicas. */
     public static final ChangeScope REGION =
             new ChangeScope(Set.of(Kind.REGION), Set.of(Kind.REGION), List.of("region"), null);
+
+    /** The peer and the witness. One command changes both, and no maintenance between its requests may refuse the second. */
+    public static final ChangeScope PAIRING =
+            new ChangeScope(Set.of(Kind.REGION), Set.of(Kind.REGION), List.of("pairing"), null);
 
     public static ChangeScope createForApply(Collection<String> groupNames) {
         return new ChangeScope(Set.of(Kind.SPEC), Set.of(Kind.SPEC, Kind.CUSTODY), List.copyOf(groupNames), null);

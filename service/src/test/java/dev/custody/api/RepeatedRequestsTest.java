@@ -199,6 +199,16 @@ class RepeatedRequestsTest {
     }
 
     @Test
+    void setsWitnessAlthoughMaintenanceFollowedThePairing() {
+        sendRequest(SCENARIOS_BY_ROUTE.get("/v1/region/pair").first(), "first");
+        sendRequest(DRAIN, "later");
+
+        assertThat(sendRequest(SCENARIOS_BY_ROUTE.get("/v1/witness").first(), "first")
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
     void refusesRequestWhoseRecordHasExpired() {
         sendRequest(STOP, "first");
         for (int index = 0; index < 256; index++) {

@@ -11,6 +11,7 @@ import dev.custody.api.model.GroupHistory;
 import dev.custody.api.model.Json;
 import dev.custody.api.model.SparseStreamReader.Chunk;
 import dev.custody.cli.nbd.NbdClient;
+import dev.custody.model.CustodyState;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.Outcome;
@@ -112,7 +113,9 @@ public final class BackupImporter {
     public GroupApplier.Result importGroup(LongConsumer totalBytesListener) throws IOException {
         // The verification can take hours, in which the name may be taken.
         GroupApplier.Result check = checkGroup();
-        GroupApplier.Result creation = check.outcome() == Outcome.DONE ? applyIncompleteSpec(false) : check;
+        // The region would refuse to repeat the creation after any later change of the group, such as a takeover.
+        GroupApplier.Result creation =
+                check.outcome() == Outcome.DONE && !isIncompleteGroupActive() ? applyIncompleteSpec(false) : check;
         if (creation.outcome() != Outcome.DONE) {
             return creation;
         }
@@ -231,6 +234,14 @@ public final class BackupImporter {
             }
             return detail;
         });
+    }
+
+    private boolean isIncompleteGroupActive() {
+        return findAnsweringGroup()
+                .filter(detail -> detail.spec() != null && isIncompleteSpec(detail.spec()))
+                .map(detail -> detail.group().status())
+                .filter(status -> status.state() == CustodyState.ACTIVE)
+                .isPresent();
     }
 
     private boolean isIncompleteSpec(GroupSpec spec) {

@@ -44,7 +44,10 @@ final class NodeDrainCommand extends MaintenanceCommand {
             askForConfirmation("Restart the servers that cannot be migrated?");
         }
         NodeChangeView accepted = client.setDraining(node.name, !cancel, changeOptions.dryRun);
-        if (!changeOptions.dryRun) {
+        // A repeated request gets its first response, although the drain may have been cancelled since.
+        if (!changeOptions.dryRun
+                && !moves.isEmpty()
+                && client.setDraining(node.name, true, true).draining()) {
             serverDrain.runMoves(moves, output::printProgress);
         }
         if (cancel || changeOptions.dryRun || changeOptions.noWait) {

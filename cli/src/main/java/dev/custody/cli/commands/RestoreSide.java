@@ -4,6 +4,7 @@ import dev.custody.api.model.GroupSelection;
 import dev.custody.api.model.GroupView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.cli.client.MergedGroup;
@@ -43,7 +44,14 @@ record RestoreSide(String groupName, @Nullable String regionName, long epoch) {
     /** {@code --region} chooses a side without its peer. It does not override a takeover that the peer does report. */
     static void checkChosenSides(ClusterClient cluster, String regionName, List<String> groupNames) {
         String peerName = cluster.getPeerOf(regionName).getRegionName();
-        List<String> supersededNames = cluster.queryGroups(GroupSelection.selectNames(groupNames)).groups().stream()
+        List<MergedGroup> groups;
+        try {
+            groups = cluster.queryGroups(GroupSelection.selectNames(groupNames)).groups();
+        } catch (ApiException _) {
+            // A peer that rejects the request reports no takeover. An error of the chosen region recurs in the restore.
+            return;
+        }
+        List<String> supersededNames = groups.stream()
                 .filter(group -> {
                     MergedGroup.Side side = group.regions().get(regionName);
                     MergedGroup.Side peer = group.regions().get(peerName);

@@ -167,6 +167,16 @@ class BackupChangeCommandsTest {
                 .isEqualTo(ExitCode.DONE);
     }
 
+    @Test
+    void restoresChosenSideAlthoughPeerRejectsTheToken() {
+        cluster.setGroups(List.of(createGroup(CustodyState.ACTIVE, 3)), List.of());
+        cluster.south.setHandler("/v1/groups/query", _ -> new ApiError(ApiError.Code.UNAUTHORIZED, "unknown token"));
+
+        assertThat(cluster.runCommand("backup restore --in-place --yes --region north " + BACKUP_ID)
+                        .exitCode())
+                .isEqualTo(ExitCode.DONE);
+    }
+
     @ParameterizedTest
     @CsvSource({"--yes, false", "--yes --force, false", "--yes --region south, true"})
     void allowsUnreachablePeerOnlyIfRegionIsChosen(String options, boolean expectsAllowed) {

@@ -101,6 +101,18 @@ class BackupImportTest {
                 .isEqualTo(-1);
     }
 
+    @Test
+    void repetitionDoesNotRepeatTheCreation() {
+        exportBackup();
+        requireSuccess(importBackup());
+        storedGroup = incompleteGroup;
+        incompleteGroup = null;
+
+        requireSuccess(importBackup());
+
+        assertThat(incompleteGroup).isNull();
+    }
+
     /** A stand-down replaces the spec and the data with the survivor's, and keeps the region's history. */
     @Test
     void repetitionCompletesGroupThatStandDownMadeIncomplete() {

@@ -7,13 +7,17 @@ import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.NodeChangeView;
 import dev.custody.api.model.NodeList;
 import dev.custody.api.model.NodeState;
+import dev.custody.api.model.ServerChangeView;
+import dev.custody.api.model.ServerList;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
 import dev.custody.model.RepairProgress;
+import dev.custody.model.ServerStatus;
 import dev.custody.model.WitnessStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +43,31 @@ class NodeMaintenanceCommandTest {
                 "/v1/nodes",
                 _ -> new NodeList(
                         "north", new EnsembleHealth(null, List.of()), WitnessStatus.NONE, List.of(node), List.of()));
+    }
+
+    @Test
+    void repeatedDrainMovesNoServerAfterItsCancellation() {
+        String serverPath = "/v1/groups/orders/servers/db";
+        var nodes = Stream.of("n1", "n4")
+                .map(name -> new NodeList.NodeView(
+                        name, null, NodeState.UP, true, true, false, false, null, null, false, "", "", 0, 0))
+                .toList();
+        cluster.north.setHandler(
+                "/v1/nodes",
+                _ -> new NodeList("north", new EnsembleHealth(null, List.of()), WitnessStatus.NONE, nodes, List.of()));
+        var server = new ServerStatus("orders", "db", "qemu", "n4", null, null, false);
+        cluster.north.setHandler("/v1/servers", _ -> new ServerList("north", List.of(server), List.of()));
+        cluster.north.setHandler(serverPath, _ -> new ServerChangeView(true, server));
+        cluster.north.setHandler(
+                "/v1/nodes/n4/drain",
+                request -> new NodeChangeView(false, "n4", !request.query().contains("dry_run=true"), 0, ""));
+
+        FakeCluster.Result result = cluster.runCommand("node drain n4 --region north --servers --yes --timeout 5s");
+
+        assertThat(cluster.north.listRequests(serverPath))
+                .isNotEmpty()
+                .allMatch(request -> request.query().contains("dry_run=true"));
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INCOMPLETE);
     }
 
     @Test
