@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import dev.custody.cli.client.ApiException;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupSelection;
@@ -125,6 +126,17 @@ final class BackupRestoreCommand extends BackupJobCommand {
                 .orElseGet(() -> runRestore(region, order));
     }
 
+    private boolean hasPeerTakenOver(RestoreSide side) {
+        try {
+            return side.hasPeerTakenOver(getClient());
+        } catch (ApiException exception) {
+            if (!regionFilter.isRegionChosen()) {
+                throw exception;
+            }
+            return false;
+        }
+    }
+
     private void checkChosenSide(RestoreSide side) {
         if (regionFilter.isRegionChosen() && side.regionName() != null) {
             RestoreSide.checkChosenSides(getClient(), side.regionName(), List.of(side.groupName()));
@@ -165,7 +177,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
         int exitCode = runRestore(region, confirmedOrder);
         boolean hasRestored = !order.dryRun() && (exitCode == ExitCode.DONE || exitCode == ExitCode.ERROR);
         String peerName = getClient().getPeerOf(region.getRegionName()).getRegionName();
-        if (hasRestored && side.hasPeerTakenOver(getClient().hasRegionAnswered(peerName) ? getClient() : candidates)) {
+        if (hasRestored && (!regionFilter.isRegionChosen() || getClient().hasRegionAnswered(peerName)) && hasPeerTakenOver(side)) {
             output.printWarning(
                     "%1$s took %2$s over during the restore, and may now have the lower epoch. Next: custody group show %2$s; to keep that side, custody takeover %2$s --region %1$s before the resync"
                             .formatted(peerName, getGroupName()));
