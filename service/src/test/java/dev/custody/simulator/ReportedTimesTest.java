@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The records from which {@code report rto} and {@code report rpo} take their figures. */
 final class ReportedTimesTest {
@@ -36,6 +37,20 @@ final class ReportedTimesTest {
         assertThat(timeline.snapshotAgeMillis() == null || timeline.snapshotAgeMillis() >= 15_000)
                 .as("an unknown age or one of at least 15 s, in %s", timeline)
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a region that holds custody does not probe its peer before a takeover",
+            withExceptions = AssertionError.class)
+    void takeoverBeforeACutIsNoticedDoesNotClaimEveryWrite() {
+        pair.link.setDropFilter(_ -> true);
+        pair.south.forceTakeover(GROUP_NAME);
+        pair.writeBytes(pair.south, 4096);
+
+        assertThat(runJobAndFindTimeline(pair.north, JobAction.TAKEOVER, GROUP_NAME)
+                        .snapshotAgeMillis())
+                .isNotEqualTo(0L);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import dev.custody.cli.client.ApiException;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupDetail;
 import dev.custody.api.model.GroupSelection;
@@ -9,6 +8,7 @@ import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.client.ApiClient;
+import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.ClusterClient;
 import dev.custody.cli.client.JobRunner;
 import dev.custody.model.GroupSpec;
@@ -177,7 +177,9 @@ final class BackupRestoreCommand extends BackupJobCommand {
         int exitCode = runRestore(region, confirmedOrder);
         boolean hasRestored = !order.dryRun() && (exitCode == ExitCode.DONE || exitCode == ExitCode.ERROR);
         String peerName = getClient().getPeerOf(region.getRegionName()).getRegionName();
-        if (hasRestored && (!regionFilter.isRegionChosen() || getClient().hasRegionAnswered(peerName)) && hasPeerTakenOver(side)) {
+        if (hasRestored
+                && (!regionFilter.isRegionChosen() || getClient().hasRegionAnswered(peerName))
+                && hasPeerTakenOver(side)) {
             output.printWarning(
                     "%1$s took %2$s over during the restore, and may now have the lower epoch. Next: custody group show %2$s; to keep that side, custody takeover %2$s --region %1$s before the resync"
                             .formatted(peerName, getGroupName()));
