@@ -178,7 +178,7 @@ final class BackupRestoreCommand extends BackupJobCommand {
         boolean hasRestored = !order.dryRun() && (exitCode == ExitCode.DONE || exitCode == ExitCode.ERROR);
         String peerName = getClient().getPeerOf(region.getRegionName()).getRegionName();
         if (hasRestored
-                && (!regionFilter.isRegionChosen() || getClient().hasRegionAnswered(peerName))
+                && (candidates.listRegions().size() > 1 || getClient().hasRegionAnswered(peerName))
                 && hasPeerTakenOver(side)) {
             output.printWarning(
                     "%1$s took %2$s over during the restore, and may now have the lower epoch. Next: custody group show %2$s; to keep that side, custody takeover %2$s --region %1$s before the resync"
