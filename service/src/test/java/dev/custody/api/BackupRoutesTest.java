@@ -239,24 +239,19 @@ class BackupRoutesTest {
         assertThat(countSelectedBackups("orders.v2")).containsOnly(1);
     }
 
-    /** Returns the counts of a query and of a job. */
+    /** Returns the counts of a query and of a job. The job may fail a backup that the query omits, and no other. */
     private List<Integer> countSelectedBackups(String labelValue) {
         String selection = "{'selector': {'id': '%s'}}".formatted(labelValue);
-        return List.of(
-                api.post("/v1/backups/query?ignore_missing=true", selection, BackupList.class)
-                        .backups()
-                        .size(),
-                api
-                        .post(
-                                "/v1/jobs",
-                                "{'request_id': '%s', 'action': 'hold_backup', 'backups': %s}"
-                                        .formatted(labelValue, selection),
-                                JobView.class)
-                        .results()
-                        .stream()
-                        .filter(result -> result.outcome() == Outcome.QUEUED)
-                        .toList()
-                        .size());
+        int listedCount = api.post("/v1/backups/query?ignore_missing=true", selection, BackupList.class).backups().size();
+        List<JobView.Result> results = api.post(
+                        "/v1/jobs",
+                        "{'request_id': '%s', 'action': 'hold_backup', 'backups': %s}".formatted(labelValue, selection),
+                        JobView.class)
+                .results();
+        List<JobView.Result> otherResults = results.stream().filter(result -> result.outcome() != Outcome.QUEUED).toList();
+        boolean isSealedLabel = labelValue.equals("orders.v2");
+        assertThat(otherResults).hasSizeLessThanOrEqualTo(listedCount == 0 && isSealedLabel ? 1 : 0).allMatch(result -> result.outcome() == Outcome.FAILED);
+        return List.of(listedCount, results.size() - otherResults.size());
     }
 
     @Test

@@ -134,6 +134,25 @@ final class BackupCopiesTest {
         assertThat(findLabel(fixture.south, fixture.backupId)).isNull();
     }
 
+    @Test
+    void voteForADeletionThatNeverRanExpires() {
+        var fixture = BackupFixture.createWithOneCopy(1, splitMirroring);
+        completeJob(fixture.north, JobAction.COPY_BACKUP, fixture.selectBackup());
+        fixture.pair.scheduler.runFor(Duration.ofMinutes(1));
+        var hasAsked = new AtomicBoolean();
+        fixture.pair.link.setDropFilter(message -> {
+            hasAsked.compareAndSet(false, reportsDeletion(message));
+            return hasAsked.get() && message instanceof MirrorMessage.CustodyAnswer;
+        });
+        assertThat(tryDeletingAllCopies(fixture.north, fixture.backupId)).isEqualTo(RefusalReason.PEER_UNREACHABLE);
+        assertThat(hasAsked).isTrue();
+
+        fixture.pair.link.setDropFilter(_ -> false);
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(35));
+
+        completeJob(fixture.south, JobAction.HOLD_BACKUP, fixture.selectBackup());
+    }
+
     private static boolean reportsDeletion(Message message) {
         return message instanceof MirrorMessage.CustodyQuery query
                 && query.question() instanceof BackupQuestion.VoteOnDeletion;

@@ -402,6 +402,15 @@ final class StaleClientsTest {
         assertThat(new ClientConnection(north, 1, "192.0.2.1", "").writeByte(0)).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"192.0.2.1", "198.51.100.1"})
+    @ExpectedToFail(value = "it looks like a client of the survivor", withExceptions = AssertionError.class)
+    void clientOfTheLoserCannotWriteFromASharedOrAnotherAddress(String host) {
+        splitWithClients("192.0.2.1", true);
+
+        assertThat(new ClientConnection(north, 0, host, "").writeByte(0)).isNotNull();
+    }
+
     /** South's client has the address 192.0.2.1. */
     private void splitWithClients(String northClientHost, boolean isSouthStoodDown) {
         pair.cutLink();

@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,11 +25,24 @@ final class TakeoverDuringResyncTest {
 
     @Test
     void retriedResyncDoesNotYieldToLaterTakeover() {
+        checkRetryIsRefused(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the peer knows a takeover's time only from its request table", withExceptions = AssertionError.class)
+    void retriedResyncDoesNotYieldToLaterTakeoverOfABusyGroup() {
+        checkRetryIsRefused(300);
+    }
+
+    private void checkRetryIsRefused(int laterRequestCount) {
         pair.cutLink();
         pair.runJob(pair.south, JobAction.TAKEOVER);
         pair.runJob(pair.north, JobAction.RESYNC);
         JobDefinition resync = pair.north.operator().listJobs().getLast().definition();
         pair.runJob(pair.south, JobAction.TAKEOVER);
+        for (int index = 0; index < laterRequestCount; index++) {
+            pair.runJob(pair.south, index % 2 == 0 ? JobAction.PAUSE_MIRROR : JobAction.RESUME_MIRROR);
+        }
         pair.link.healPartitions();
         pair.awaitStatus(pair.north, GroupReply.Status::splitBrainRisk);
 

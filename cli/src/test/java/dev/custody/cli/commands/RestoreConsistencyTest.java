@@ -1,5 +1,6 @@
 package dev.custody.cli.commands;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.cli.ApiSamples.REQUEST_ID;
 import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createView;
@@ -94,9 +95,19 @@ class RestoreConsistencyTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a node of 0.4.0 has no field for the confirmed point", withExceptions = AssertionError.class)
+    void restoreAtTimeIsRestrictedToPreviewedPointDuringUpgrade() {
+        checkRestoreNamesPreviewedPoint();
+    }
+
+    @Test
     void restoreAtTimeIsRestrictedToPreviewedPoint() {
         cluster.north.setFeatureLevel(FeatureLevels.SECOND);
 
+        checkRestoreNamesPreviewedPoint();
+    }
+
+    private void checkRestoreNamesPreviewedPoint() {
         cluster.runCommand("group restore orders --at 1h --in-place --yes --request-id", REQUEST_ID);
 
         assertThat(cluster.north.listRequests("/v1/jobs"))

@@ -58,7 +58,6 @@ class ChangedFilesIT {
 
             ntfscp ntfs two overwritten && ntfscp ntfs two added
             xfs_db -x -c 'path /directory/overwritten' -c 'dblock 2' -c 'write fill 7' -f xfs
-            cp two unknown
             """;
 
     private static final String WRITE_IMAGES = """
@@ -79,9 +78,15 @@ class ChangedFilesIT {
         cluster.createGroup("files", NORTH, "512MiB", "system", "data");
         runScript(CREATE_IMAGES);
         operator.waitFor("mirrored");
+        String earlierId = createPoint();
         operator.cutLink();
-        operator.takeOver(SOUTH);
         runScript(CHANGE_IMAGES);
+        assertThat(cluster.runCustody("backup", "changes", createPoint(), "--since", earlierId, "--files")
+                        .assertSuccess()
+                        .stdout())
+                .contains("8 changed files");
+        operator.takeOver(SOUTH);
+        runScript("cp two unknown\n");
         operator.healLink(NORTH);
         String backupId = operator.resyncGroup(NORTH);
 
@@ -110,6 +115,10 @@ class ChangedFilesIT {
                 .singleElement()
                 .asString()
                 .contains("partition 3: it holds no known file system");
+    }
+
+    private String createPoint() throws IOException {
+        return cluster.runCustodyJson("backup", "create", "files").requiredAt("/results/0/backup_id").asText();
     }
 
     private void runScript(String script) throws IOException, InterruptedException {
