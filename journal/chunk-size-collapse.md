@@ -35,7 +35,7 @@ three other storms. The fix's build also had an hour of other changes. Every run
 | | CPU-s, losing; surviving | 175, 117, 125; 88, 86, 86 | 106, 101, 103; 83, 76, 78 |
 | | Of the first, background threads | 87, 28, 29 | 24, 23, 23 |
 
-**Over half of the regression is gone, but not all:** 0.3.0 took 11 to 13 s in an earlier session. Until a fast payload proves a window, chunks are still small, and each
+**Over half of the regression is gone, but not all:** 0.3.0 took 11 to 13 s in an earlier run. Until a fast payload proves a window, chunks are still small, and each
 costs an offer, a request, two answers and a second sync on each follower.
 
 **The 87 CPU-s of background threads are not the code's.** They appear only in a machine's first storm, as did 68 for 0.3.0. The first use of

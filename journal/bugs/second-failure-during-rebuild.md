@@ -1,6 +1,6 @@
 # A second failure during a rebuild stops a group's writes (open)
 
-A model left it unbuilt in [an earlier design](../background-work-at-94-tb.md). It is shown by `SecondFailureTest.acknowledgesWriteAfterSecondFailureDuringRebuild`, which is expected to fail. Nothing is lost.
+A model found it while writing, and left it unbuilt in, [an earlier design](../background-work-at-94-tb.md). It is shown by `SecondFailureTest.acknowledgesWriteAfterSecondFailureDuringRebuild`, which is expected to fail. Nothing is lost.
 
 **Cause.** A write needs two members, and a joiner becomes one only when its image is complete.
 

@@ -1,6 +1,6 @@
 # Stalled writes on a full gateway blocked other groups' large requests
 
-A known issue of 0.4.0's [memory for requests](../write-credit.md), shown by `SpillablePayloadTest`. There is no script.
+A known issue of 0.4.0's [memory for requests](../write-credit.md), which the model that built it found. It is shown by `SpillablePayloadTest`. There is no script.
 
 **Cause.** A stalled write gives its memory back by moving to a file. On a full volume it cannot, so five stalled groups held a shard's memory for as long as they stalled.
 

@@ -242,15 +242,21 @@ class BackupRoutesTest {
     /** Returns the counts of a query and of a job. The job may fail a backup that the query omits, and no other. */
     private List<Integer> countSelectedBackups(String labelValue) {
         String selection = "{'selector': {'id': '%s'}}".formatted(labelValue);
-        int listedCount = api.post("/v1/backups/query?ignore_missing=true", selection, BackupList.class).backups().size();
+        int listedCount = api.post("/v1/backups/query?ignore_missing=true", selection, BackupList.class)
+                .backups()
+                .size();
         List<JobView.Result> results = api.post(
                         "/v1/jobs",
                         "{'request_id': '%s', 'action': 'hold_backup', 'backups': %s}".formatted(labelValue, selection),
                         JobView.class)
                 .results();
-        List<JobView.Result> otherResults = results.stream().filter(result -> result.outcome() != Outcome.QUEUED).toList();
+        List<JobView.Result> otherResults = results.stream()
+                .filter(result -> result.outcome() != Outcome.QUEUED)
+                .toList();
         boolean isSealedLabel = labelValue.equals("orders.v2");
-        assertThat(otherResults).hasSizeLessThanOrEqualTo(listedCount == 0 && isSealedLabel ? 1 : 0).allMatch(result -> result.outcome() == Outcome.FAILED);
+        assertThat(otherResults)
+                .hasSizeLessThanOrEqualTo(listedCount == 0 && isSealedLabel ? 1 : 0)
+                .allMatch(result -> result.outcome() == Outcome.FAILED);
         return List.of(listedCount, results.size() - otherResults.size());
     }
 

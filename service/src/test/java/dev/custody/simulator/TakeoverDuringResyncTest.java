@@ -1,6 +1,5 @@
 package dev.custody.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +17,7 @@ import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group's custody changes again before a resync has ended. */
 final class TakeoverDuringResyncTest {
@@ -29,7 +29,9 @@ final class TakeoverDuringResyncTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the peer knows a takeover's time only from its request table", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the peer knows a takeover's time only from its request table",
+            withExceptions = AssertionError.class)
     void retriedResyncDoesNotYieldToLaterTakeoverOfABusyGroup() {
         checkRetryIsRefused(300);
     }

@@ -1,6 +1,5 @@
 package dev.custody.cli.commands;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.cli.ApiSamples.REQUEST_ID;
 import static dev.custody.cli.ApiSamples.createJob;
 import static dev.custody.cli.ApiSamples.createView;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both regions store the backup, and north is active until a test changes it. */
 @Timeout(120)
@@ -95,7 +95,9 @@ class RestoreConsistencyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a node of 0.4.0 has no field for the confirmed point", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a node of 0.4.0 has no field for the confirmed point",
+            withExceptions = AssertionError.class)
     void restoreAtTimeIsRestrictedToPreviewedPointDuringUpgrade() {
         checkRestoreNamesPreviewedPoint();
     }

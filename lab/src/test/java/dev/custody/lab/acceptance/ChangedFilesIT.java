@@ -118,7 +118,9 @@ class ChangedFilesIT {
     }
 
     private String createPoint() throws IOException {
-        return cluster.runCustodyJson("backup", "create", "files").requiredAt("/results/0/backup_id").asText();
+        return cluster.runCustodyJson("backup", "create", "files")
+                .requiredAt("/results/0/backup_id")
+                .asText();
     }
 
     private void runScript(String script) throws IOException, InterruptedException {
