@@ -45,6 +45,25 @@ The adapted `region_recover_skips_added_node` proves less than the original, bec
 
 Running only the tests near a change let nine cases break unseen until the first full run. Three of them were a real regression.
 
+## Tests of the first fixes (b3eeec01)
+
+Three new testers found 22 bugs. All came from directed cases, and none from random faults.
+
+| Load | Size | Result |
+|---|---|---|
+| Four checked histories with kills, cuts, old catalogs, region recoveries, read errors and steps of the wall clock | 30 minutes, about 130,000 writes and 180 resyncs | No lost write or wrong read. The run with clock steps filled its volumes after 3 minutes, and had no final verification |
+| NBD clients, handovers and migrating QEMU and libvirt guests, on IPv6 with TLS | 51,000 modelled requests, 11 node faults | No wrong content. The seed drew no link cut |
+| Recovery points, restores and `from:` disks under faults, and again through a rolling upgrade from 0.4.0 | 5,482 writes, 5,745 checks of backups | No violation |
+
+Attackers of the fixes for commands, comparisons and space (23fe2a45) found 15 more, of which 8 were regressions. The request records caused two, by refusing a command's own second request.
+A rule that refuses needs a test of every command that sends several requests under one ID.
+
+A further model reviewed the changed tests. Four were weaker than before, and were tightened: `ChangedFilesIT`, `BackupRoutesTest`, `BackupCopiesTest` and `RestoreConsistencyTest`.
+The adapted scripts of the comparisons accept any nonzero exit code, as their originals do. The adapted `restore_as_group_drops_start_after` does not check that its restore ends.
+These were written after their fix, and never seen to fail: `RepeatedRequestsTest`'s enumeration, `PauseMonitorTest`, three cases of `BackupJobCompletenessTest`, and the added cases of the comparisons, of the libvirt template and of a paused hook.
+
+One expected-to-fail test had failed in its set-up, and so showed nothing. Run such a test once without its annotation, and read where it fails.
+
 ## The cost of the fixes
 
 `custody bench write --repeat 1 --runtime 5s --warm-up 10s`, on an otherwise idle machine with 32 cores, alternating ce79656e and f6c7bc0c. The figures are requests per second.
@@ -62,7 +81,6 @@ All ranges overlap, and the runs are too short to show a cost below about 10% fo
 
 - A transient read error at a start may discard ZooKeeper's database (`MemberDirectory.loadHistory`). A failed `DurableSnapLog.append` does not reach the fatal handler.
 - An unreadable record stops the witness from starting, and a full disk halts it when it stores a revocation.
-- A standby that cannot place a new group is silent, so the group logs `cut` and passes its RPO. A `report` group hides its `cut` when it changes to `enforce`.
 - A stand-down under `on_isolation: hold` holds a guest's flush until the guest is killed.
 - `--remove-disks` just after a migration's declaration may leave it pending. While the host's node restarts, it fences the server without waiting.
 - A failover that fails omits the killed servers from its message.
@@ -73,5 +91,15 @@ All ranges overlap, and the runs are too short to show a cost below about 10% fo
 - Retained log in bulk files may still refuse a resync. A cancelled incremental copy paces the next rebuild on ample volumes, and a paced 32 MiB write delays later commands.
 - `CreditPool.grantWaiters` is quadratic in waiting small reads. `LogReplay` may end a gap that hid a replica's state record.
 - A resync's estimate of freed space ignores readers' claims. A takeover's result does not name an incomplete disk that it removed.
-- A restore in place to a point whose `hosts` name a retired node is refused with advice that cannot help.
-- Not tried at all: IPv6 with TLS, the libvirt driver under faults, racks, drains onto full volumes, and steps of the wall clock under the history checker.
+- Both manifests unreadable at a start on all replicas (seen once): `status` does not name the renamed shards, and `group recover` says that no copy remains.
+- Two rolled-back followers and a flipped bit on the primary: the group stayed down and `status` named no damage (seen once). `LogComparison.findWinner` may then pass over the primary.
+- `LogComparison` confirms the end of a forgotten group's log although it has a gap. A loss that was recorded while the peers received images keeps their refusals.
+- A forward step of the wall clock inflated lag and age (seen). A paced rebuild delayed a write of 32 MiB by 33 s, and `backup create` by 36 s (seen once).
+- A managed migration failed four times with "a connection that is newer than the target's has written" after its source's node had restarted.
+- `node stop-servers` may name a migration's target as killed. A guest that is paused through its monitor during a transfer is resumed.
+- A full standby with one failed node may log `cut`. A `from:` copy can fill the standby. An apply that removes the daily entry and lowers another shortens the daily points.
+- A repeated `witness reset` or `group recover` is replayed although the witness has restarted again or the first result was partial. A disk removal's polling can get `request_id_conflict` beside a large apply.
+- With the peer frozen or without a quorum, a restore with `--region` and `--request-id` took 22 to 33 s, against 3 s with 0.4.0's command.
+- The comparisons omit `PRAGMA user_version`, and changes beyond the end of a file system that is smaller than its partition.
+- With a witness, one node that loses it during a cut holds its groups, and a region whose disks all hang is never taken over. Both stand in the manual, and have no test.
+- Not tried at all: racks, drains onto full volumes, thinning of points older than a day, and bulk backup jobs and delayed applies under faults.
