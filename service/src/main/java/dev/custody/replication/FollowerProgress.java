@@ -5,6 +5,7 @@ import static dev.custody.model.Blocks.BLOCK_BYTES;
 import dev.custody.model.NodeId;
 import dev.custody.model.RepairProgress;
 import dev.custody.replication.ReplicationMessage.AppendAck;
+import dev.custody.replication.ReplicationMessage.CopyProbe;
 import dev.custody.replication.ReplicationMessage.CopyProgress;
 import dev.custody.replication.ReplicationMessage.DiscardCopy;
 import dev.custody.replication.ReplicationMessage.FollowerMessage;
@@ -30,6 +31,9 @@ final class FollowerProgress {
 
     /** A group without a second copy waits this long, in which the controller can choose a spare node. */
     private static final int STALLED_DISCARD_DELAY_TICKS = 80;
+
+    /** How often a follower that waits for space is asked how much of an interrupted copy it has stored. */
+    private static final int STAGING_PROBE_TICKS = 8;
 
     /** The pause after a damaged primary has failed to send ranges. */
     private static final int RANGE_RETRY_TICKS = 40;
@@ -83,6 +87,10 @@ final class FollowerProgress {
     private long lastComparisonTick;
     private long waitStartTick = NOT_WAITING;
     private long lastDiscardTick;
+    private long lastStagingProbeTick;
+
+    /** The sessions from this one on started during the current wait for space. */
+    private long firstWaitSessionId;
 
     FollowerProgress(ReplicationContext context, Primary primary, NodeId node) {
         this.context = context;
@@ -235,6 +243,13 @@ final class FollowerProgress {
     }
 
     void receive(FollowerMessage message) {
+        if (waitStartTick != NOT_WAITING
+                && message.sessionId() >= firstWaitSessionId
+                && message instanceof RejectSession rejection) {
+            // This answers probeStaging, which compares no logs, so diverged is false even for a diverged follower.
+            stagedBytes = rejection.stagedBytes();
+            return;
+        }
         if (message.sessionId() != sessionId) {
             return;
         }
@@ -464,6 +479,8 @@ final class FollowerProgress {
         sessionId = primary.createSessionId();
         if (waitStartTick == NOT_WAITING) {
             waitStartTick = context.getTickCount();
+            lastStagingProbeTick = waitStartTick;
+            firstWaitSessionId = sessionId;
             LOG.warn(
                     "groupId={}: the replica on node={} stays out of sync until it has {} bytes available",
                     primary.getGroupId(),
@@ -476,7 +493,16 @@ final class FollowerProgress {
             long requiredBytes = computeRequiredBytes(false) + Math.max(0, store.estimateCopyBytes() - stagedBytes);
             context.outbox()
                     .send(node, new DiscardCopy(primary.getGroupId(), primary.getTerm(), sessionId, requiredBytes));
+        } else if (needsCopy()
+                && context.getTickCount() - Math.max(lastStagingProbeTick, lastDiscardTick) >= STAGING_PROBE_TICKS) {
+            probeStaging();
         }
+    }
+
+    /** The follower rejects the probe of a session that has no copy, and the rejection has its {@code stagedBytes}. */
+    private void probeStaging() {
+        lastStagingProbeTick = context.getTickCount();
+        context.outbox().send(node, new CopyProbe(primary.getGroupId(), primary.getTerm(), sessionId, 0, 1));
     }
 
     private boolean isDiscardDue() {

@@ -280,6 +280,7 @@ final class FollowerSet {
 
     void close() {
         followers.values().forEach(FollowerProgress::close);
+        secondCopySpace.close();
     }
 
     /** Returns the space on the fullest replica that commits wait for, this one included. */

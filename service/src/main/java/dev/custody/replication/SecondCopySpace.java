@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Finds the space for a group's second copy if no follower's volume holds an image beside its present copy. The group cannot
- * commit until then, so the oldest copy is discarded, provided that the primary and another follower both have all its entries.
+ * commit until then, so the oldest copy is discarded, provided that the primary and another follower both have all its entries,
+ * and that the primary's copy has just been read without an error.
  */
 final class SecondCopySpace {
     /** Replicas compact at different times, so an image can exceed the discarded copy. This fraction of it must be free too. */
@@ -18,6 +19,7 @@ final class SecondCopySpace {
     private final Replica replica;
     private final Primary primary;
     private final Collection<FollowerProgress> followers;
+    private final PrimaryVerifier verifier;
 
     SecondCopySpace(
             ReplicationContext context, Replica replica, Primary primary, Collection<FollowerProgress> followers) {
@@ -25,6 +27,7 @@ final class SecondCopySpace {
         this.replica = replica;
         this.primary = primary;
         this.followers = followers;
+        verifier = new PrimaryVerifier(context, primary.getCopy().getStore());
     }
 
     /**
@@ -34,7 +37,7 @@ final class SecondCopySpace {
     boolean mayDiscardCopy(FollowerProgress follower) {
         if (primary.getCopy().isDamaged()
                 || !replica.getRepairer().isIdle()
-                || !primary.canStartExport()
+                || replica.getHoleVerifier().isPending()
                 // A volume that uses its reserve would still lack that much.
                 || context.getAvailableBytes(follower.getNode()) == 0
                 || !followers.stream().allMatch(FollowerProgress::isStalledForSpace)) {
@@ -47,7 +50,12 @@ final class SecondCopySpace {
                 .toList();
         return oldestFirst.size() > 1
                 && oldestFirst.getFirst().equals(follower)
-                && oldestFirst.getLast().getReportedIndex() > 0;
+                && oldestFirst.getLast().getReportedIndex() > 0
+                && verifier.tryConfirmIntact();
+    }
+
+    void close() {
+        verifier.close();
     }
 
     /** See {@link ReplicatedLog#hasSpaceForSecondCopy}. */

@@ -51,6 +51,9 @@ public interface GroupStore {
      */
     void verifyRanges(List<AddressRange> ranges, Consumer<List<AddressRange>> onDamagedRanges);
 
+    /** Reads the first blocks of {@code range} in each layer from the device, and reports their damage to the shard's listener. */
+    void scrubRange(AddressRange range);
+
     /** Calls the shard's damage listener at once, so that no checkpoint has the entry being applied without its effect. */
     void requestRebuild(CorruptDataException cause);
 

@@ -9,6 +9,7 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.RepairProgress;
 import dev.custody.storage.StorageOptions;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,29 @@ final class RepairOnHalfFullVolumesTest {
     }
 
     @Test
+    void repairsThePrimaryBeforeDiscardingACopy() {
+        flipLastBlockOfPrimary();
+        rebuildReplicas(followers);
+
+        assertServesReads();
+        assertLastBlockIsIntact();
+    }
+
+    @Test
+    void resumesImagesThatHaveUsedMostOfTheAvailableSpace() {
+        followers.forEach(node -> node.getVolume().setCapacityBytes(capacityBytes + DISK_BYTES));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        flipLastBlockOfPrimary();
+        rebuildReplicas(followers);
+
+        // The images stop at the damaged block, and are retried after 5 s. No copy is discarded before 20 s.
+        pair.scheduler.runFor(Duration.ofSeconds(18));
+
+        assertThat(pair.north.region().isFullyReplicated()).isTrue();
+        assertLastBlockIsIntact();
+    }
+
+    @Test
     void refusesRebuildOfTwoReplicasOnFullVolumes() {
         followers.forEach(node -> node.getVolume().setCapacityBytes(capacityBytes - DISK_BYTES));
         pair.scheduler.runFor(Duration.ofSeconds(1));
@@ -107,6 +131,34 @@ final class RepairOnHalfFullVolumesTest {
         restartWithRolledBackFollowers(capacityBytes);
 
         assertServesReads();
+    }
+
+    @Test
+    void keepsTheOnlyIntactCopyOfABlockAfterRestartWithTwoRolledBackDisks() {
+        SimulatedNode primary = pair.findPrimary(pair.north);
+        restartWithRolledBackFollowers(capacityBytes);
+        List<byte[]> blocks = List.of(copyBlock(DISK_BYTES / 4), copyBlock(DISK_BYTES / 2));
+        StoredBlocks.flipBlockOutsideLog(List.of(primary, followers.getFirst()), blocks.getFirst());
+        StoredBlocks.flipBlockOutsideLog(List.of(primary, followers.getLast()), blocks.getLast());
+
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+
+        for (byte[] block : blocks) {
+            assertThat(pair.north.region().listNodes()).anyMatch(node -> StoredBlocks.containsBlock(node, block));
+        }
+    }
+
+    private byte[] copyBlock(int offset) {
+        return Arrays.copyOfRange(disk.copyContent(), offset, offset + BLOCK_BYTES);
+    }
+
+    private void flipLastBlockOfPrimary() {
+        StoredBlocks.flipBlockOutsideLog(List.of(pair.findPrimary(pair.north)), copyBlock(DISK_BYTES - BLOCK_BYTES));
+    }
+
+    private void assertLastBlockIsIntact() {
+        new ModelDisk(pair.north, PairFixture.GROUP_NAME, null, disk.copyContent())
+                .checkRange(DISK_BYTES - BLOCK_BYTES, BLOCK_BYTES);
     }
 
     private void awaitCheckpoint() {

@@ -44,6 +44,11 @@ final class StoredBlocks {
         assertThat(volume.hasBrokenSector()).isTrue();
     }
 
+    static boolean containsBlock(SimulatedNode node, byte[] block) {
+        InMemoryVolume volume = node.getVolume();
+        return volume.listFiles().stream().anyMatch(fileName -> findBlock(volume, fileName, block) >= 0);
+    }
+
     private static void flipBlock(List<SimulatedNode> nodes, byte[] block, Predicate<String> isSearched) {
         for (SimulatedNode node : nodes) {
             assertThat(flipCopies(node.getVolume(), block, isSearched))

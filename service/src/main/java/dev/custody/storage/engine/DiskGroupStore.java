@@ -219,6 +219,11 @@ final class DiskGroupStore implements GroupStore, RewriteTarget {
     }
 
     @Override
+    public void scrubRange(AddressRange range) {
+        Scrubber.readRange(context, this, range);
+    }
+
+    @Override
     public long getCopyId(boolean isStored) {
         if (copyId == null) {
             copyId = context.loop().getRandom().nextLong();

@@ -3,6 +3,7 @@ package dev.custody.storage.engine;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static dev.custody.model.Blocks.END_ADDRESS;
 
+import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import dev.custody.storage.Layers;
@@ -61,6 +62,22 @@ final class Scrubber {
 
     static long computeStepBlockCount(long storedBytes) {
         return Math.max(READ_BLOCK_COUNT, storedBytes / BLOCK_BYTES / (PASS_DURATION.toMillis() / STEP_MILLIS));
+    }
+
+    /** See {@link DiskGroupStore#scrubRange}. */
+    static void readRange(StorageContext context, DiskGroupStore group, AddressRange range) {
+        Layers layers = group.getLayers().withContext(context.withoutCaches());
+        for (LayerLink layer : group.getTree().listLinks()) {
+            var query = new Layers.Query(
+                    layer.parentLayerId(),
+                    layer.layerId(),
+                    range.startAddress(),
+                    range.endAddress(),
+                    READ_BLOCK_COUNT,
+                    READ_BLOCK_COUNT);
+            layers.readChangesInBackground(
+                    query, _ -> {}, slice -> slice.blocks().releaseData(), _ -> {});
+        }
     }
 
     void schedulePass(ScrubPosition position) {
