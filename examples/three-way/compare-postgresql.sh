@@ -11,7 +11,7 @@ source "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/common.sh"
 # These override ALTER DATABASE and ALTER ROLE, so that equal values are printed alike on all sides, and no row is hidden.
 export PGOPTIONS="${PGOPTIONS:-} -c search_path=public -c timezone=GMT -c datestyle=ISO,MDY -c intervalstyle=postgres
   -c extra_float_digits=1 -c bytea_output=hex -c quote_all_identifiers=off -c standard_conforming_strings=on
-  -c row_security=off -c statement_timeout=0 -c default_transaction_read_only=off"
+  -c role=none -c row_security=off -c statement_timeout=0 -c default_transaction_read_only=off"
 # A service, a host address or a connection string in --dbname would lead to another server than the copy.
 export PGUSER=${PGUSER:-postgres} PGDATABASE=$3
 unset PGSERVICE PGHOSTADDR PGCLIENTENCODING
@@ -21,6 +21,8 @@ dump_rows() (
   [[ -f files/PG_VERSION ]] || exit_with_error "the directory has no file PG_VERSION"
   program_directory=/usr/lib/postgresql/$(tr -cd '0-9.' <files/PG_VERSION)/bin
   export PGHOST=$PWD PGDATA=$PWD/files
+  # From version 17, a connection can fire an event trigger.
+  (($(cut -d . -f 1 files/PG_VERSION | tr -cd 0-9) < 17)) || PGOPTIONS+=' -c event_triggers=off'
   chmod 700 files
   # It gives the scale of money values, and is unknown if the settings are outside the data directory.
   lc_monetary=$("$program_directory/postgres" -C lc_monetary -c "data_directory=$PGDATA" 2>/dev/null) || lc_monetary=

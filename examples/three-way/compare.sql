@@ -2,6 +2,7 @@
 -- A record's kind is one of these:
 --   row                  A row. key and content are printed. normalized_key is equal for keys that the database considers equal, and
 --                        empty without a unique key. exact_content is optional, and distinguishes rows whose content is printed alike.
+--   table                table_name exists, with or without rows. These records are optional.
 --   omitted              Changes of table_name may be missing or wrong, for the reason in content.
 --   omitted_if_changed   The same, if the losing side has changed the table.
 --   omitted_if_inserted  The same, if each side has inserted a key that the other lacks.
@@ -49,6 +50,9 @@ SELECT table_name,
 FROM numbered_rows GROUP BY table_name, identity, number
 HAVING (backup_row, backup_exact) IS NOT (fork_row, fork_exact) OR fork_row IS NULL;
 
+CREATE TABLE dropped_tables AS
+SELECT table_name FROM fork WHERE kind = 'table' EXCEPT SELECT table_name FROM survivor WHERE kind = 'table';
+
 CREATE TABLE changes AS
 WITH changed_rows AS (
   SELECT *,
@@ -59,7 +63,7 @@ WITH changed_rows AS (
 SELECT table_name,
   CASE WHEN fork_row IS NULL THEN 'insert' WHEN backup_row IS NULL THEN 'delete' ELSE 'update' END AS change,
   -- Equal results conflict too: two sides that each take 30 from a stock of 100 both hold 70.
-  iif((survivor_row, survivor_exact) IS (fork_row, fork_exact), 'no', 'yes') AS conflict,
+  iif((survivor_row, survivor_exact) IS (fork_row, fork_exact) AND table_name NOT IN dropped_tables, 'no', 'yes') AS conflict,
   key,
   iif(is_ambiguous, json_insert(fork_row, '$."(record)"', fork_exact), fork_row) AS fork_row,
   iif(is_ambiguous, json_insert(backup_row, '$."(record)"', backup_exact), backup_row) AS backup_row,

@@ -1,13 +1,18 @@
 -- Dumps a PostgreSQL database as the records of compare.sql. compare-postgresql.sh sets the variables.
 SELECT set_config('client_encoding', CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END, false) \gset
 
--- initdb assigns the OIDs below 16384.
-CREATE TEMP VIEW compared_tables AS
-SELECT oid, oid::regclass::text AS name, reltype, relpersistence FROM pg_class
-WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relispopulated AND relpersistence != 't';
+-- The shared queries are variables, because CREATE VIEW would fire the database's event triggers. initdb assigns the OIDs below 16384.
+-- A partition's rows are read from its highest ancestor with a primary key, because that key is unique across the partitions.
+SELECT $query$
+SELECT oid, source_oid, source_oid::regclass::text AS name, reltype, relpersistence
+FROM pg_class, LATERAL (SELECT coalesce((
+  SELECT conrelid FROM pg_partition_ancestors(pg_class.oid) WITH ORDINALITY AS ancestors (relid, height)
+  JOIN pg_constraint ON conrelid = relid AND contype = 'p' ORDER BY height DESC LIMIT 1), pg_class.oid) AS source_oid) AS sources
+WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relispopulated AND relpersistence != 't'
+$query$ AS compared_tables \gset
 
 -- normalized_value is an expression whose text is equal for equal values, and null if none is known.
-CREATE TEMP VIEW key_columns AS
+SELECT $query$
 WITH RECURSIVE typed_columns AS (
   SELECT attrelid, attname, attcollation, atttypid AS type_oid
   FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE contype = 'p'
@@ -24,16 +29,19 @@ SELECT attrelid AS table_oid, attname AS name, CASE
     WHEN typtype = 'e' OR typname IN ('int2', 'int4', 'int8', 'oid', 'bool', 'text', 'varchar', 'name', 'char', 'uuid', 'bytea', 'date',
       'time', 'timetz', 'timestamp', 'timestamptz', 'money', 'inet', 'cidr', 'macaddr', 'macaddr8', 'bit', 'varbit') THEN quote_ident(attname)
   END AS normalized_value
-FROM typed_columns JOIN pg_type ON pg_type.oid = type_oid AND typtype != 'd' LEFT JOIN pg_collation ON pg_collation.oid = attcollation;
+FROM typed_columns JOIN pg_type ON pg_type.oid = type_oid AND typtype != 'd' LEFT JOIN pg_collation ON pg_collation.oid = attcollation
+$query$ AS key_columns \gset
+
+COPY (SELECT DISTINCT 'table', name, NULL, NULL, NULL, NULL FROM (:compared_tables) AS compared_tables) TO STDOUT (FORMAT csv);
 
 -- to_jsonb prints SQL NULL like JSON null, and drops an array's bounds and a json value's repeated keys. A record's text does not.
-SELECT format($$COPY (SELECT 'row', %L, %s, %s, to_jsonb(source.*), ROW(source.*)::text FROM ONLY %s AS source) TO STDOUT (FORMAT csv)$$,
-  compared_tables.name, coalesce(key, 'NULL'), coalesce(normalized_key, 'NULL'), compared_tables.name)
-FROM compared_tables LEFT JOIN (
+SELECT DISTINCT format($$COPY (SELECT 'row', %L, %s, %s, to_jsonb(source.*), ROW(source.*)::text FROM %s %s AS source) TO STDOUT (FORMAT csv)$$,
+  compared_tables.name, coalesce(key, 'NULL'), coalesce(normalized_key, 'NULL'), CASE WHEN oid = source_oid THEN 'ONLY' END, compared_tables.name)
+FROM (:compared_tables) AS compared_tables LEFT JOIN (
   SELECT table_oid,
     'jsonb_build_object(' || string_agg(format('%L, %I', name, name), ', ') || ')' AS key,
     'ROW(' || string_agg(coalesce(normalized_value, quote_ident(name)), ', ' ORDER BY name) || ')::text' AS normalized_key
-  FROM key_columns GROUP BY table_oid) AS keys ON table_oid = oid
+  FROM (:key_columns) AS key_columns GROUP BY table_oid) AS keys ON table_oid = source_oid
 \gexec
 
 COPY (
@@ -55,7 +63,7 @@ COPY (
 ) TO STDOUT (FORMAT csv);
 
 COPY (
-  WITH RECURSIVE money_types (oid) AS (
+  WITH RECURSIVE compared_tables AS (:compared_tables), key_columns AS (:key_columns), money_types (oid) AS (
     SELECT 'money'::regtype::oid
     UNION
     SELECT containers.oid FROM money_types JOIN (
@@ -74,7 +82,7 @@ COPY (
     FROM compared_tables WHERE relpersistence = 'u' AND :'cluster_state' != 'shut down'
     UNION ALL
     SELECT 'omitted_if_inserted', table_oid::regclass::text, format('conflicts can be missing, because equal values of %I can be spelled differently', name)
-    FROM key_columns WHERE normalized_value IS NULL AND table_oid IN (SELECT oid FROM compared_tables)
+    FROM key_columns WHERE normalized_value IS NULL AND table_oid IN (SELECT source_oid FROM compared_tables)
   )
   SELECT kind, table_name, NULL, NULL, reason, NULL FROM omissions
 ) TO STDOUT (FORMAT csv);

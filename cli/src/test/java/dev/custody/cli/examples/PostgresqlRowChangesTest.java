@@ -27,6 +27,17 @@ class PostgresqlRowChangesTest {
             CREATE TABLE events(source timestamptz);
             INSERT INTO events VALUES (now());
             CREATE MATERIALIZED VIEW totals AS SELECT id FROM orders;
+            CREATE TABLE sales(id integer PRIMARY KEY, note text) PARTITION BY RANGE (id);
+            CREATE TABLE sales_default PARTITION OF sales DEFAULT;
+            CREATE TABLE sales_old(note text, id integer NOT NULL);
+            ALTER TABLE sales ATTACH PARTITION sales_old FOR VALUES FROM (-9) TO (0);
+            INSERT INTO sales VALUES (-1, 'moved');
+            CREATE TABLE drafts(id integer PRIMARY KEY);
+            CREATE TABLE ddl_log(logged_at timestamptz DEFAULT now());
+            CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql
+              AS 'BEGIN INSERT INTO public.ddl_log DEFAULT VALUES; END';
+            CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl();
+            ALTER EVENT TRIGGER log_ddl ENABLE ALWAYS;
             """;
 
     private static final String BACKUP_SQL = """
@@ -39,13 +50,24 @@ class PostgresqlRowChangesTest {
             REFRESH MATERIALIZED VIEW totals;
             CREATE VIEW numbers AS SELECT 1;
             ALTER DATABASE postgres SET timezone = 'Asia/Tokyo';
+            INSERT INTO sales VALUES (5, 'north');
+            DROP TABLE sales_old;
+            INSERT INTO sales VALUES (-1, 'moved');
+            INSERT INTO drafts VALUES (1);
+            DELETE FROM ddl_log WHERE logged_at = now();
             """;
 
-    private static final String SURVIVOR_SQL = "INSERT INTO prices VALUES (2, 'ann')";
+    private static final String SURVIVOR_SQL = """
+            INSERT INTO prices VALUES (2, 'ann');
+            CREATE TABLE sales_new PARTITION OF sales FOR VALUES FROM (0) TO (9);
+            INSERT INTO sales VALUES (5, 'south');
+            DROP TABLE drafts;
+            """;
 
     /** Continues from the backup, and ends with a crash. */
     private static final String CRASHED_SQL = """
             BEGIN; INSERT INTO tags VALUES ('2'); DELETE FROM tags WHERE name = '1'; COMMIT;
+            BEGIN; CREATE ROLE app; ALTER DATABASE postgres SET role = app; COMMIT;
             BEGIN; LOCK TABLE events; PREPARE TRANSACTION 'transfer';
             """;
 
@@ -138,7 +160,7 @@ class PostgresqlRowChangesTest {
     void listsMaterializedViewAndSchemaChange() {
         assertThat(changedRows).anyMatch(row -> row.startsWith("totals,insert,no,"));
         assertThat(changedRows)
-                .filteredOn(row -> row.startsWith("pg_dump,"))
+                .filteredOn(row -> row.startsWith("pg_dump,") && !row.contains("sales_old"))
                 .singleElement()
                 .asString()
                 .contains("insert,no,", "CREATE VIEW public.numbers");
@@ -149,6 +171,27 @@ class PostgresqlRowChangesTest {
         assertThat(changedRows).noneMatch(row -> row.startsWith("events,"));
     }
 
+    @Test
+    void matchesKeysAcrossPartitions() {
+        assertThat(changedRows)
+                .filteredOn(row -> row.startsWith("sales"))
+                .singleElement()
+                .asString()
+                .startsWith("sales,insert,yes,")
+                .contains("north", "south");
+    }
+
+    @Test
+    void reportsConflictOfInsertIntoTableThatSurvivorLacks() {
+        assertThat(changedRows).anyMatch(row -> row.startsWith("drafts,insert,yes,"));
+    }
+
+    @Test
+    void firesNoEventTrigger() {
+        assertThat(changedRows).noneMatch(row -> row.startsWith("ddl_log,"));
+    }
+
+    /** The crashed database also has a default role that is no superuser. */
     @Test
     void namesWhatItCannotCompareAndFails() throws IOException {
         String exitCode = ShellScripts.runScript(directory, FUNCTIONS + """

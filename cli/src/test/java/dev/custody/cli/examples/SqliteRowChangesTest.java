@@ -108,6 +108,68 @@ class SqliteRowChangesTest {
     }
 
     @Test
+    void identifiesRowsOfVirtualTablesByRowid() throws IOException {
+        createImages(
+                "CREATE VIRTUAL TABLE notes USING fts5(body); INSERT INTO notes VALUES ('approved'), ('rejected');"
+                        + "CREATE VIRTUAL TABLE areas USING rtree(id, low, high)",
+                "UPDATE notes SET body = iif(rowid = 1, 'rejected', 'approved'); INSERT INTO areas VALUES (7, 1, 2)",
+                "INSERT INTO areas VALUES (7, 3, 4)");
+
+        assertThat(listChanges()).containsExactly("areas,insert,yes", "notes,update,no", "notes,update,no");
+    }
+
+    @Test
+    void listsRowsOfOrdinaryTablesWithNamesOfShadowTables() throws IOException {
+        createImages(
+                "CREATE VIRTUAL TABLE page USING fts3(body); CREATE TABLE page_stat(id INTEGER PRIMARY KEY, hits);"
+                        + "CREATE TABLE page_docsize(bytes); CREATE VIRTUAL TABLE notes USING fts4(body)",
+                "INSERT INTO page_stat VALUES (1, 5); INSERT INTO page_docsize VALUES (9); INSERT INTO notes VALUES ('a')",
+                "");
+
+        assertThat(listChanges()).containsExactly("notes,insert,no", "page_docsize,insert,no", "page_stat,insert,no");
+    }
+
+    @Test
+    void failsWhenContentlessIndexHasChanged() throws IOException {
+        createImages(
+                "CREATE VIRTUAL TABLE search USING fts5(body, content=''); INSERT INTO search VALUES ('old');"
+                        + "CREATE VIRTUAL TABLE words USING fts4(content='', body)",
+                "INSERT INTO search (search, rowid, body) VALUES ('delete', 1, 'old');"
+                        + "INSERT INTO search (rowid, body) VALUES (1, 'new'); INSERT INTO words (docid, body) VALUES (1, 'a')",
+                "");
+
+        assertThatIOException()
+                .isThrownBy(this::listChanges)
+                .withMessageContainingAll("search: it is a contentless", "words: it is a contentless");
+    }
+
+    @Test
+    void listsRowsWhoseKeyHasCollationThatShellLacks() throws IOException {
+        createImages("CREATE TABLE tags(name TEXT COLLATE NOCASE PRIMARY KEY, color)", "INSERT INTO tags VALUES ('a', 'red')", "");
+        replaceNocaseWithUnknownCollation();
+
+        assertThat(listChanges()).containsExactly("tags,insert,no");
+    }
+
+    @Test
+    void namesTableWithoutRowidWhoseCollationShellLacks() throws IOException {
+        createImages("CREATE TABLE tags(name TEXT COLLATE NOCASE PRIMARY KEY) WITHOUT ROWID", "", "");
+        replaceNocaseWithUnknownCollation();
+
+        assertThatIOException().isThrownBy(this::listChanges).withMessageContaining("tags: it is WITHOUT ROWID");
+    }
+
+    @Test
+    void reportsConflictOfInsertIntoTableThatSurvivorLacks() throws IOException {
+        createImages(
+                "CREATE TABLE orders(id INTEGER PRIMARY KEY)",
+                "INSERT INTO orders VALUES (1); CREATE TABLE added(id); INSERT INTO added VALUES (1)",
+                "ALTER TABLE orders RENAME TO sales");
+
+        assertThat(listChanges()).containsExactly("added,insert,no", "orders,insert,yes", "sqlite_schema,insert,no");
+    }
+
+    @Test
     void refusesFastCommitOnlyIfJournalNeedsReplay() throws IOException {
         createImages("CREATE TABLE orders(id INTEGER PRIMARY KEY)", "INSERT INTO orders VALUES (1)", "");
         ShellScripts.runScript(
@@ -131,6 +193,16 @@ class SqliteRowChangesTest {
                 create_image backup "$1; $2"
                 create_image survivor "$1; $3"
                 """, forkSql, backupSql, survivorSql);
+    }
+
+    private void replaceNocaseWithUnknownCollation() throws IOException {
+        ShellScripts.runScript(directory, """
+                for side in fork backup survivor; do
+                  sqlite3 -bail $side/db/orders.db "PRAGMA writable_schema = ON;
+                    UPDATE sqlite_schema SET sql = replace(sql, 'NOCASE', 'LOCALIZED')"
+                  mke2fs -q -F -t ext4 -d $side $side.img 4M
+                done
+                """);
     }
 
     /** Returns the table, change and conflict of each row. */
