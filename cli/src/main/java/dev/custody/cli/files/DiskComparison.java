@@ -116,7 +116,9 @@ public final class DiskComparison {
         if (isInBoth && ranges.isEmpty()) {
             return null;
         }
-        if (base != null && base.type().equals("swap") && partition.type().equals("swap")) {
+        if ((partition.type().equals("swap") || (base != null && base.type().equals("swap")))
+                && hasNoFiles(base)
+                && hasNoFiles(later)) {
             return new Volume(partition.number(), partition.type(), List.of(), ranges, null);
         }
         Volume volume = FileLister.findLister(partition.type()) == null
@@ -142,7 +144,7 @@ public final class DiskComparison {
         List<String> omissions = new ArrayList<>();
         FileLister baseLister = base == null ? null : FileLister.findLister(base.type());
         FileLister laterLister = later == null ? null : FileLister.findLister(later.type());
-        if (base != null && baseLister == null && !isUnused(base)) {
+        if (base != null && baseLister == null && !hasNoFiles(base)) {
             omissions.add(
                     "in the earlier snapshot it holds %s, so no deleted file is named".formatted(base.describeType()));
         }
@@ -194,6 +196,10 @@ public final class DiskComparison {
     private boolean mayDiffer(List<Range> ranges) throws IOException {
         return ranges.stream().mapToLong(Range::lengthBytes).sum() > MAX_RANGE_COMPARISON_BYTES
                 || hasDifferentBytes(baseDisk, laterDisk, ranges);
+    }
+
+    private static boolean hasNoFiles(@Nullable Partition partition) throws IOException {
+        return partition == null || partition.type().equals("swap") || isUnused(partition);
     }
 
     private static boolean isUnused(Partition partition) throws IOException {

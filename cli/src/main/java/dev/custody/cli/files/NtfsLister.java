@@ -36,6 +36,11 @@ final class NtfsLister implements FileLister {
 
     private static final Pattern GEOMETRY = Pattern.compile("(?s)Size of MFT Entries: (\\d+).*?Cluster Size: (\\d+)");
 
+    /** The Sleuth Kit reports no error when it skips a directory beyond either limit. */
+    private static final int MAX_DIRECTORY_DEPTH = 128;
+
+    private static final int MAX_DIRECTORY_PATH_BYTES = 4095;
+
     /** Only the master file table has {@code extents}. */
     private record FileObject(
             String path, String nameType, long recordNumber, String attributes, List<Extent> extents) {}
@@ -68,6 +73,7 @@ final class NtfsLister implements FileLister {
         NtfsStreams streams = NtfsStreams.readTable(
                 image, tableExtents, Integer.parseInt(geometry.group(1)), Long.parseLong(geometry.group(2)));
         for (FileObject file : files) {
+            checkDirectoryLimits(file);
             if (!SKIPPED_NAME_TYPES.contains(file.nameType())
                     && file.recordNumber() >= FIRST_USER_RECORD
                     && !file.path().startsWith("/$Extend/")) {
@@ -79,6 +85,24 @@ final class NtfsLister implements FileLister {
                         content.extents(),
                         null));
             }
+        }
+    }
+
+    private static void checkDirectoryLimits(FileObject file) throws IOException {
+        String path = file.path();
+        if (!file.nameType().equals("d") || path.endsWith("/.") || path.endsWith("/..")) {
+            return;
+        }
+        long depth = path.chars().filter(character -> character == '/').count();
+        if (depth > MAX_DIRECTORY_DEPTH || path.length() > MAX_DIRECTORY_PATH_BYTES) {
+            throw new IOException(
+                    "fiwalk cannot read the directory %s, with depth=%d (at most %d) and path_bytes=%d (at most %d)"
+                            .formatted(
+                                    FileNames.formatPath(path),
+                                    depth,
+                                    MAX_DIRECTORY_DEPTH,
+                                    path.length(),
+                                    MAX_DIRECTORY_PATH_BYTES));
         }
     }
 

@@ -20,12 +20,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -319,6 +321,32 @@ class ChangedFileListTest {
         ShellScripts.runScript(directory, "rm earlier.img; truncate -s 16M earlier.img");
 
         assertThat(listFiles(listDifferingBlocks())).isEqualTo(new Report(ExitCode.DONE, List.of("added /a"), ""));
+    }
+
+    @Test
+    void acceptsNewSwapOnlyOnUnusedDisk() throws IOException {
+        ShellScripts.runScript(directory, "truncate -s 16M earlier.img later.img; mkswap -q later.img");
+        assertThat(listFiles(listDifferingBlocks())).isEqualTo(new Report(ExitCode.DONE, List.of(), ""));
+
+        ShellScripts.runScript(directory, "mke2fs -q -t ext4 earlier.img");
+
+        assertIncomplete(listFiles(listDifferingBlocks()), "it holds swap");
+    }
+
+    /** Creating NTFS directories needs a mount, so a fake fiwalk renames {@code $Extend} in the real one's output. */
+    @ParameterizedTest
+    @CsvSource({"129, 1", "21, 200"})
+    void failsWhenNtfsDirectoryExceedsLimitsOfFiwalk(int depth, int nameLength) throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s 4M earlier.img
+                mkntfs -q -F -f earlier.img
+                cp earlier.img later.img
+                echo order >content && ntfscp later.img content plain
+                printf '%s\\n' '#!/bin/sh' "$(command -v fiwalk)"' "$@" | '"sed 's,>.Extend<,>$1<,'" >bin/fiwalk
+                chmod +x bin/fiwalk
+                """, String.join("/", Collections.nCopies(depth, "d".repeat(nameLength))));
+
+        assertIncomplete(listFiles(listDifferingBlocks()), "fiwalk cannot read the directory /d");
     }
 
     private static void assertIncomplete(Report report, String expectedWarning) {

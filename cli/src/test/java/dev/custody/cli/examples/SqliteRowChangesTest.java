@@ -145,7 +145,10 @@ class SqliteRowChangesTest {
 
     @Test
     void listsRowsWhoseKeyHasCollationThatShellLacks() throws IOException {
-        createImages("CREATE TABLE tags(name TEXT COLLATE NOCASE PRIMARY KEY, color)", "INSERT INTO tags VALUES ('a', 'red')", "");
+        createImages(
+                "CREATE TABLE tags(name TEXT COLLATE NOCASE PRIMARY KEY, color)",
+                "INSERT INTO tags VALUES ('a', 'red')",
+                "");
         replaceNocaseWithUnknownCollation();
 
         assertThat(listChanges()).containsExactly("tags,insert,no");
