@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North's volumes hold one copy of the group, and have space for only half of a second. */
 final class RepairOnHalfFullVolumesTest {
@@ -146,6 +147,21 @@ final class RepairOnHalfFullVolumesTest {
         for (byte[] block : blocks) {
             assertThat(pair.north.region().listNodes()).anyMatch(node -> StoredBlocks.containsBlock(node, block));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an image with a lost block replaces outdated copies that have the block intact",
+            withExceptions = AssertionError.class)
+    void keepsAnIntactCopyOfABlockIfTheRolledBackDisksHaveSpace() {
+        SimulatedNode primary = pair.findPrimary(pair.north);
+        restartWithRolledBackFollowers(3 * capacityBytes);
+        byte[] block = copyBlock(DISK_BYTES / 2);
+        StoredBlocks.flipBlockOutsideLog(List.of(primary), block);
+
+        pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        assertThat(pair.north.region().listNodes()).anyMatch(node -> StoredBlocks.containsBlock(node, block));
     }
 
     private byte[] copyBlock(int offset) {
