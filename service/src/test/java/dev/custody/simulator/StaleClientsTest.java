@@ -388,6 +388,29 @@ final class StaleClientsTest {
     }
 
     @Test
+    void clientThatWasClearedAfterATakeoverStaysAdmittedWhenTheLinkReturns() {
+        attachMirroredClient();
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        south.clearAttachments(GROUP_NAME);
+
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    void closedConnectionDoesNotAdmitAClientThatReturnsFromTheOtherSide() {
+        new ClientConnection(north, 0, "192.0.2.1", "").closeSocket();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        splitWithClients("192.0.2.2", true);
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);
 

@@ -105,7 +105,7 @@ final class PeerClients {
                 host -> isSplit
                         || report.staleClientHosts().contains(host)
                         || (keepsFences && known.fenced().contains(host)),
-                state.getUnguardedWriters().listClientHosts(Long.MIN_VALUE));
+                state.getUnguardedWriters().listClientHosts(Long.MAX_VALUE));
         if (!hosts.equals(known)) {
             context.propose(new GroupCommand.RecordPeerHosts(hosts));
         }

@@ -68,6 +68,11 @@ public final class ExternalClients {
         peerHosts = peerHosts.fenceAll();
     }
 
+    /** Call it when an operator clears the peer's clients that a takeover has made stale. */
+    void admitPeerHosts() {
+        peerHosts = peerHosts.admitAll();
+    }
+
     public long getResumedTerm() {
         return resumedTerm;
     }

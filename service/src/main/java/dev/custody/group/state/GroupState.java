@@ -591,6 +591,9 @@ public final class GroupState {
                 getExternalClients().fencePeerHosts();
             }
         }
+        if (command instanceof GroupCommand.ClearUnguardedWriters && unguardedWriters.hasStalePeerClients()) {
+            getExternalClients().admitPeerHosts();
+        }
         if (command instanceof GroupCommand.TakeOver) {
             unguardedWriters.recordTakeover(findPeerClientsAtTakeover());
         }
