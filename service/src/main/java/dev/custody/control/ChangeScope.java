@@ -28,7 +28,8 @@ public record ChangeScope(
         OTHER_JOB,
         REGION,
         /** Its names are job IDs. */
-        SAME_JOB
+        SAME_JOB,
+        PAIRING
     }
 
     /** The maintenance of nodes and replicas. */
@@ -37,7 +38,7 @@ public record ChangeScope(
 
     /** The peer and the witness. One command changes both, and no maintenance between its requests may refuse the second. */
     public static final ChangeScope PAIRING =
-            new ChangeScope(Set.of(Kind.REGION), Set.of(Kind.REGION), List.of("pairing"), null);
+            new ChangeScope(Set.of(Kind.REGION, Kind.PAIRING), Set.of(Kind.PAIRING), List.of("region"), null);
 
     public static ChangeScope createForApply(Collection<String> groupNames) {
         return new ChangeScope(Set.of(Kind.SPEC), Set.of(Kind.SPEC, Kind.CUSTODY), List.copyOf(groupNames), null);
