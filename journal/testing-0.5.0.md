@@ -58,6 +58,8 @@ Three new testers found 22 bugs. All came from directed cases, and none from ran
 Attackers of the fixes for commands, comparisons and space (23fe2a45) found 15 more, of which 8 were regressions. The request records caused two, by refusing a command's own second request.
 A rule that refuses needs a test of every command that sends several requests under one ID.
 
+An attacker of the fixes for clients and points (dc9d7304) found four more, one of them a regression. Not attacked: the fixes of these attackers' finds. Only read: the witness, the RPO suspensions, hooks and `PointSpace`.
+
 A further model reviewed the changed tests. Four were weaker than before, and were tightened: `ChangedFilesIT`, `BackupRoutesTest`, `BackupCopiesTest` and `RestoreConsistencyTest`.
 The adapted scripts of the comparisons accept any nonzero exit code, as their originals do. The adapted `restore_as_group_drops_start_after` does not check that its restore ends.
 These were written after their fix, and never seen to fail: `RepeatedRequestsTest`'s enumeration, `PauseMonitorTest`, three cases of `BackupJobCompletenessTest`, and the added cases of the comparisons, of the libvirt template and of a paused hook.
@@ -101,5 +103,7 @@ All ranges overlap, and the runs are too short to show a cost below about 10% fo
 - A repeated `witness reset` or `group recover` is replayed although the witness has restarted again or the first result was partial. A disk removal's polling can get `request_id_conflict` beside a large apply.
 - With the peer frozen or without a quorum, a restore with `--region` and `--request-id` took 22 to 33 s, against 3 s with 0.4.0's command.
 - The comparisons omit `PRAGMA user_version`, and changes beyond the end of a file system that is smaller than its partition.
+- `PeerHosts` loses its fences when a replaced peer reports no hosts. A restore's result does not name the hosts that it fences. After a second wipe, a process record holds only the first CA.
+- An exported `TMOUT` may end a hook. `PointSpace.estimateRecentBytes` counts up to 8 days under a weekly schedule.
 - With a witness, one node that loses it during a cut holds its groups, and a region whose disks all hang is never taken over. Both stand in the manual, and have no test.
 - Not tried at all: racks, drains onto full volumes, thinning of points older than a day, and bulk backup jobs and delayed applies under faults.

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The token allows {@code web-*} and {@code shop}. The group {@code payroll} is another team's. */
 class LimitedTokenTest {
@@ -236,6 +237,20 @@ class LimitedTokenTest {
         api.authorization = unlimitedAuthorization;
         assertRecordsBelongTo("incident", "payroll");
         assertRecordsBelongTo("incident:2", "shop");
+    }
+
+    /** The other region's job of that ID has left the copy of a backup here. */
+    @Test
+    @ExpectedToFail(value = "each region numbers its own jobs", withExceptions = AssertionError.class)
+    void separatesTheBackupsOfTwoRegionsJobsWithOneRequestId() {
+        submitPayrollJob();
+        addRecordsOfJob("incident", "payroll");
+        addRecordsOfJob("incident", "shop");
+        api.authorization = unlimitedAuthorization;
+
+        assertThat(api.get("/v1/backups?created_by=incident", BackupList.class).backups())
+                .extracting(BackupView::group)
+                .containsExactly("payroll");
     }
 
     /** Adds a backup and an audit event under the request ID that the job sends to its group. */

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestorePolicyTest {
     private final PointFixture fixture = new PointFixture(Duration.ofHours(1));
@@ -64,6 +65,25 @@ class RestorePolicyTest {
                 north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(pointId));
 
         assertThat(result.reason()).isEqualTo(RefusalReason.UNKNOWN_DRIVER);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a restore knows only its own region's nodes", withExceptions = AssertionError.class)
+    void restoresNoHostThatTheOtherRegionHasRemoved() {
+        List<RegionHosts.Host> hosts = fixture.south.region().listHosts();
+        String removedHost = hosts.getFirst().name();
+        var server = new ServerSpec("db", 1, "process", Map.of(), Map.of("south", removedHost), original.listDisks());
+        BackupFixture.applySpec(north, original.withRestoredServers(List.of(server)));
+        String pointId =
+                completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        ServerSpec moved = server.withHost("south", hosts.getLast().name());
+        BackupFixture.applySpec(north, original.withRestoredServers(List.of(moved)));
+        fixture.south.region().editHosts =
+                all -> all.filter(host -> !host.name().equals(removedHost));
+
+        north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(pointId));
+
+        assertThat(north.awaitDetail(GROUP_NAME).spec().servers()).containsExactly(moved);
     }
 
     @Test

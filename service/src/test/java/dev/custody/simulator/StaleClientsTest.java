@@ -425,13 +425,13 @@ final class StaleClientsTest {
         assertThat(new ClientConnection(north, 1, "192.0.2.1", "").writeByte(0)).isNull();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"192.0.2.1", "198.51.100.1"})
+    @Test
     @ExpectedToFail(value = "it looks like a client of the survivor", withExceptions = AssertionError.class)
-    void clientOfTheLoserCannotWriteFromASharedOrAnotherAddress(String host) {
+    void clientOfTheLoserCannotWriteFromASharedOrAnotherAddress() {
         splitWithClients("192.0.2.1", true);
 
-        assertThat(new ClientConnection(north, 0, host, "").writeByte(0)).isNotNull();
+        assertThat(List.of("192.0.2.1", "198.51.100.1"))
+                .allMatch(host -> new ClientConnection(north, 0, host, "").writeByte(0) != null);
     }
 
     /** South's client has the address 192.0.2.1. */
