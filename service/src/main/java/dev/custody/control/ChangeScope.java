@@ -21,24 +21,23 @@ public record ChangeScope(
         Set<Kind> supersedingKinds,
         List<String> names,
         @Nullable String jobId) {
-    /** The ordinals are stored in the keys of a {@link ChangeTable}. */
+    /** The ordinals and their count are stored in the keys of a {@link ChangeTable}. */
     public enum Kind {
         CUSTODY,
         SPEC,
         OTHER_JOB,
         REGION,
         /** Its names are job IDs. */
-        SAME_JOB,
-        PAIRING
+        SAME_JOB
     }
 
     /** The maintenance of nodes and replicas. */
     public static final ChangeScope REGION =
             new ChangeScope(Set.of(Kind.REGION), Set.of(Kind.REGION), List.of("region"), null);
 
-    /** The peer and the witness. One command changes both, and no maintenance between its requests may refuse the second. */
+    /** The peer and the witness. One command changes both, and no maintenance between its requests may refuse the second. No request has its job ID. */
     public static final ChangeScope PAIRING =
-            new ChangeScope(Set.of(Kind.REGION, Kind.PAIRING), Set.of(Kind.PAIRING), List.of("region"), null);
+            new ChangeScope(Set.of(Kind.REGION), Set.of(), List.of("region"), "(pairing)");
 
     public static ChangeScope createForApply(Collection<String> groupNames) {
         return new ChangeScope(Set.of(Kind.SPEC), Set.of(Kind.SPEC, Kind.CUSTODY), List.copyOf(groupNames), null);
