@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param lacksPoint whether the sender, a standby, does not store the newest recovery point from which its snapshot descends
  * @param clientHosts the IP addresses of the clients in {@code unguardedWriters}
  * @param staleClientHosts those of the clients under which the sender, unless it is a standby, has replaced the content
+ * @param recentClientHosts those that have only just appeared, and which a split does not fence yet
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
  * @param timeMillis the sender's wall clock, which gives the age of the times in {@code timeline}; null without that, and from 0.4.0
  * @param custodyAgeMillis the time since the request that gave the sender its custody, if it remembers that and answers under a confirmed term
@@ -64,6 +65,7 @@ public record PeerReport(
         @Wire(70) boolean lacksPoint,
         @Wire(71) List<String> clientHosts,
         @Wire(72) List<String> staleClientHosts,
+        @Wire(73) List<String> recentClientHosts,
         @Wire(501) @Nullable AbortedFailover abortedFailover,
         @Wire(502) @Nullable Long timeMillis,
         @Wire(503) @Nullable Long custodyAgeMillis) {
@@ -97,6 +99,7 @@ public record PeerReport(
                 lacksPoint,
                 clientHosts,
                 staleClientHosts,
+                recentClientHosts,
                 abortedFailover,
                 timeMillis,
                 custodyAgeMillis);

@@ -145,6 +145,7 @@ final class ReleasedBackupFiguresTest {
                 false,
                 List.of(),
                 List.of(),
+                List.of(),
                 null,
                 null,
                 null);

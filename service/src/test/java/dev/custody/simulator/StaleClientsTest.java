@@ -411,6 +411,19 @@ final class StaleClientsTest {
     }
 
     @Test
+    void cutJustAfterTheDisconnectOfAToolLeavesNoFence() {
+        south.forceTakeover(GROUP_NAME);
+        pair.awaitStatus(north, GroupReply.Status::splitBrainRisk);
+        var tool = new ClientConnection(south, 0, "192.0.2.1", "");
+        assertThat(tool.writeByte(0)).isNull();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        pair.cutLink();
+        tool.sendDisconnect();
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);
 

@@ -99,7 +99,8 @@ public final class GroupMirror {
             BranchBudget budget) {
         this.context = context;
         this.ticker = ticker;
-        this.peerClients = new PeerClients(context, this::measureStandbyAgeMillis);
+        this.peerClients = new PeerClients(
+                context, this::measureStandbyAgeMillis, () -> getChannel().exchangeReports());
         this.localReport = new LocalReport(context, this, servers);
         this.writeTimes = writeTimes;
         Network link = transfers.getLink();

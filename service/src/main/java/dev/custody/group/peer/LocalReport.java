@@ -126,6 +126,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 state.getCustody().current().isStandby() && state.getPoints().lacksNewestAncestor(),
                 mirror.getPeerClients().reportClientHosts(),
                 mirror.getPeerClients().listStaleClientHosts(),
+                mirror.getPeerClients().listRecentHosts(),
                 includesHosts
                         ? state.getRequests()
                                 .findAbortedFailover(context.getLoop().getWallClockMillis())

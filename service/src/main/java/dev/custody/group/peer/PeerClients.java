@@ -8,20 +8,29 @@ import dev.custody.group.state.UnguardedWriters;
 import dev.custody.mirror.PeerReport;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.NameLists;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Exchanges the clients of {@code GROUP/DISK} with the peer, which must not let them write onto other content after a takeover or a split. */
 final class PeerClients {
+    /** A tool's connection ends within this time, and a cut just after its DISC must not leave its host fenced. */
+    private static final Duration RECENT_DURATION = Duration.ofSeconds(3);
+
     private final PrimaryContext context;
+    private final Runnable exchangeReports;
+    private final Map<String, Long> firstMillisByHost = new HashMap<>();
     private final LongSupplier measureAgeMillis;
     private boolean hasReportedClients;
     private List<String> reportedHosts = List.of();
 
     /** {@code measureAgeMillis} gives the age of the oldest write that the standby lacks, or 0. */
-    PeerClients(PrimaryContext context, LongSupplier measureAgeMillis) {
+    PeerClients(PrimaryContext context, LongSupplier measureAgeMillis, Runnable exchangeReports) {
+        this.exchangeReports = exchangeReports;
         this.measureAgeMillis = measureAgeMillis;
         this.context = context;
     }
@@ -33,16 +42,46 @@ final class PeerClients {
         return clients;
     }
 
-    /** A change of the hosts and the end of the last entry need a report, because the peer fences or admits clients by it. */
+    /** A change of the lasting hosts and the end of the last entry need a report, because the peer fences or admits clients by it. */
     boolean takeReportRequest() {
         boolean isOutdated = hasReportedClients && listClients().isEmpty();
         hasReportedClients &= !isOutdated;
-        List<String> hosts = listClientHosts();
+        List<String> hosts = listLastingHosts();
         if (!reportedHosts.equals(hosts) && context.hasFeatureLevel(FeatureLevels.SECOND)) {
             reportedHosts = hosts;
             return true;
         }
         return isOutdated;
+    }
+
+    /** Returns {@link PeerReport#recentClientHosts}. */
+    List<String> listRecentHosts() {
+        List<String> lastingHosts = listLastingHosts();
+        return listClientHosts().stream()
+                .filter(host -> !lastingHosts.contains(host))
+                .toList();
+    }
+
+    private List<String> listLastingHosts() {
+        List<String> hosts = listClientHosts();
+        firstMillisByHost.keySet().retainAll(hosts);
+        if (hosts.isEmpty()) {
+            return hosts;
+        }
+        long nowMillis = context.getLoop().getMonotonicMillis();
+        for (String host : hosts) {
+            if (firstMillisByHost.putIfAbsent(host, nowMillis) == null) {
+                context.getLoop().schedule(RECENT_DURATION.plusMillis(100), () -> {
+                    if (!context.isStopped() && takeReportRequest()) {
+                        exchangeReports.run();
+                    }
+                });
+            }
+        }
+        return hosts.stream()
+                .filter(host ->
+                        nowMillis - firstMillisByHost.getOrDefault(host, nowMillis) >= RECENT_DURATION.toMillis())
+                .toList();
     }
 
     void handleReport(PeerReport report) {
@@ -70,8 +109,8 @@ final class PeerClients {
 
     /** Returns {@link PeerReport#clientHosts} for a report that is about to be sent. */
     List<String> reportClientHosts() {
-        reportedHosts = listClientHosts();
-        return reportedHosts;
+        reportedHosts = listLastingHosts();
+        return listClientHosts();
     }
 
     List<String> listStaleClientHosts() {
@@ -102,7 +141,9 @@ final class PeerClients {
                 || report.record().custody().isStandby();
         PeerHosts hosts = known.applyReport(
                 report.clientHosts(),
-                host -> isSplit
+                host -> (isSplit
+                                && (!report.recentClientHosts().contains(host)
+                                        || known.admitted().contains(host)))
                         || report.staleClientHosts().contains(host)
                         || (keepsFences && known.fenced().contains(host)),
                 state.getUnguardedWriters().listClientHosts(Long.MAX_VALUE));
