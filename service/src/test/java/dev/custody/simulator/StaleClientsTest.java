@@ -424,6 +424,36 @@ final class StaleClientsTest {
     }
 
     @Test
+    void clientOfTheOtherSideStaysFencedAfterThatRegionIsReplaced() {
+        splitWithClients("192.0.2.2", true);
+        south.region().listNodes().forEach(SimulatedNode::crash);
+        Site.create(pair.scheduler, new RegionPair("south", "north", false), pair.link, List.of(), _ -> {});
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        pair.awaitMirrored();
+
+        var moved = new ClientConnection(north, 0, "192.0.2.1", "");
+        assertThat(moved.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(north.awaitStatus(GROUP_NAME).clientEntries().fenced()).contains("192.0.2.1");
+
+        moved.closeSocket();
+        north.clearAttachments(GROUP_NAME);
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like a tool that has sent DISC", withExceptions = AssertionError.class)
+    void clientCannotMoveToTheOtherSideOfASplitJustAfterItsAttach() {
+        south.forceTakeover(GROUP_NAME);
+        pair.awaitStatus(north, GroupReply.Status::splitBrainRisk);
+        var client = new ClientConnection(south, 0, "192.0.2.1", "");
+        assertThat(client.writeByte(0)).isNull();
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        client.closeSocket();
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isNotNull();
+    }
+
+    @Test
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);
 

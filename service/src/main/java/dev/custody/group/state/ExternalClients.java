@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,10 @@ public final class ExternalClients {
     @Stored("peerHosts")
     private PeerHosts peerHosts = PeerHosts.NONE;
 
+    /** The hosts that were fenced when the peer lost its entries, so that only an operator can tell that their clients have stopped. */
+    @Stored("lostPeerHosts")
+    private final Set<String> lostPeerHosts = new TreeSet<>();
+
     public PeerHosts getPeerHosts() {
         return peerHosts;
     }
@@ -59,8 +64,17 @@ public final class ExternalClients {
     /** Returns whether {@code client} may have followed its address from other content in the peer region. */
     public boolean mayComeFromPeer(ExternalClient client) {
         return client.epoch() == null
-                && !peerHosts.fenced().isEmpty()
-                && peerHosts.fenced().stream().anyMatch(client::hasHost);
+                && !(peerHosts.fenced().isEmpty() && lostPeerHosts.isEmpty())
+                && streamFencedHosts().anyMatch(client::hasHost);
+    }
+
+    private Stream<String> streamFencedHosts() {
+        return Stream.concat(peerHosts.fenced().stream(), lostPeerHosts.stream())
+                .distinct();
+    }
+
+    void recordPeerRollback() {
+        lostPeerHosts.addAll(peerHosts.fenced());
     }
 
     /** Call it when the content is replaced by other than the peer's. */
@@ -134,8 +148,7 @@ public final class ExternalClients {
             clients.add(
                     "any unmanaged client (all replicas have restarted, and the peer has not confirmed that they are not old media)");
         }
-        peerHosts
-                .fenced()
+        streamFencedHosts()
                 .forEach(host -> clients.add(host + " (without @EPOCH; it used other content in the peer region)"));
         if (layout != null) {
             replacedWriters.forEach(writer -> clients.add("%s (disk %s, which another client has written since)"
@@ -177,6 +190,7 @@ public final class ExternalClients {
             case GroupCommand.RecordPeerHosts(PeerHosts hosts) -> peerHosts = hosts;
             case GroupCommand.ClearFencedClients _ -> {
                 peerHosts = peerHosts.admitFenced();
+                lostPeerHosts.clear();
                 replacedWriters.clear();
                 unconfirmedEpoch = null;
             }

@@ -795,6 +795,7 @@ public final class GroupState {
                     backups.resendHoldRecords();
                     backups.offerPointsAgain();
                     unguardedWriters.recordPeerRollback();
+                    getExternalClients().recordPeerRollback();
                 }
                 custody = beginTransition(editor).applyPeerRecord(observation.peer(), observation.lacksPoint() != null);
                 isHoldSuspended &= !custody.isFollowedByPeer();
