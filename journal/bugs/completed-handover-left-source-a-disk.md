@@ -5,5 +5,5 @@
 - **Cause.** A completion claimed only the disks with an admitted connection, and an admission now ends with its connection.
 - **Fix.** A completion claims the server's other disks for the attached target's number too. That includes a disk that was added after the declaration, which had the same gap. A handover that was declared below feature level 2 replays as before.
 - **Rejected.** Using the guard's number. Without `--instance` that is the highest one admitted, which may be that of a tool that has left.
-- **Cost.** None for a numbered target. Without a higher number, the source's connection to a disk that was added during the handover is still not fenced: the target attaches that disk as an ordinary client, so a fence would hit it too.
+- **Cost.** None for a numbered target. An added disk without a higher number had [a later fix](added-disk-escaped-handover.md).
 - **Tests.** `HandoverTargetsTest.completionFencesTheSourcesNumberOnADiskWithoutATarget`, and the two after it. Only the first was run without the fix.

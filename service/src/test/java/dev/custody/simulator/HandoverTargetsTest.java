@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.custody.model.ServerAction.CANCEL_HANDOVER;
 import static dev.custody.model.ServerAction.COMPLETE_HANDOVER;
 import static dev.custody.model.ServerAction.DECLARE_HANDOVER;
@@ -91,18 +92,50 @@ final class HandoverTargetsTest {
         connectGuest(0, "@1/7");
         declareHandover(1, 8L);
         GuestConnections target = connectGuest(1, "@1/8");
-        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
-        List<DiskSpec> disks = new ArrayList<>(spec.listDisks());
-        disks.add(new DiskSpec("added", 4096));
-        var server = new ServerSpec(spec.servers().getFirst().name(), 1, null, Map.of(), Map.of(), disks);
-        north.awaitReply(
-                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
-        var source = new ClientConnection(north, 0, "192.0.2.1", null, ExportName.parseName(GROUP_NAME + "/added@1/7"));
+        addDisk();
+        ClientConnection source = connectAddedDisk(0, "@1/7");
         assertThat(source.writeByte(0)).isNull();
 
         assertThat(target.countWritableDisks()).isEqualTo(2);
 
         assertThat(source.writeByte(0)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"@1, @1,", "@1/7, @1/7, 7", "@1/7, @1/8,", "@1/7, @1/8, 8"})
+    void addedDiskMovesWithTheOthers(String sourceSuffix, String targetSuffix, Long declaredNumber) {
+        connectGuest(0, sourceSuffix);
+        declareHandover(1, declaredNumber);
+        addDisk();
+        ClientConnection source = connectAddedDisk(0, sourceSuffix);
+        ClientConnection target = connectAddedDisk(1, targetSuffix);
+        connectGuest(1, targetSuffix);
+        assertThat(source.writeByte(0)).isNull();
+
+        assertThat(migrations.changeServer(COMPLETE_HANDOVER, null)).isNull();
+
+        assertThat(source.writeByte(0)).isNotNull();
+        assertThat(target.writeByte(0)).isNull();
+    }
+
+    @Test
+    void completesWithoutAConnectionToAnAddedDisk() {
+        connectGuest(0, "@1");
+        declareHandover(1, null);
+        addDisk();
+        connectGuest(1, "@1");
+
+        assertThat(migrations.changeServer(COMPLETE_HANDOVER, null)).isNull();
+    }
+
+    @Test
+    void sourceAttachesAnotherDiskWithoutCancellingTheHandoverToAHigherNumber() {
+        connectDisk(0, "@1/7");
+        declareHandover(1, 8L);
+
+        assertThat(connectLogDisk(0, "@1/7").writeByte(0)).isNull();
+
+        assertThat(connectGuest(1, "@1/8").countWritableDisks()).isEqualTo(2);
     }
 
     @Test
@@ -307,6 +340,20 @@ final class HandoverTargetsTest {
     private ClientConnection connectLogDisk(int nodeIndex, String suffix) {
         return new ClientConnection(
                 north, nodeIndex, "192.0.2.1", null, ExportName.parseName(GROUP_NAME + "/log" + suffix));
+    }
+
+    private void addDisk() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        List<DiskSpec> disks = new ArrayList<>(spec.listDisks());
+        disks.add(new DiskSpec("added", 4096));
+        var server = new ServerSpec(spec.servers().getFirst().name(), 1, null, Map.of(), Map.of(), disks);
+        north.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Deployment.replaceServers(spec, List.of(server), null), false));
+    }
+
+    private ClientConnection connectAddedDisk(int nodeIndex, String suffix) {
+        return new ClientConnection(
+                north, nodeIndex, "192.0.2.1", null, ExportName.parseName(GROUP_NAME + "/added" + suffix));
     }
 
     private GuestConnections connectGuest(int nodeIndex, String suffix) {

@@ -232,7 +232,7 @@ public record ServerChanges(PrimaryContext context, ServerControl servers, HeldM
         if (completes && status.kind() != Kind.EXTERNAL) {
             return "a managed server's migration completes by itself";
         }
-        if (completes && handover.targets().size() < handover.diskNumbers().size()) {
+        if (completes && !handover.targets().keySet().containsAll(handover.listRequiredDiskNumbers())) {
             return "only %d of its %d disks are attached on node %s"
                     .formatted(handover.targets().size(), handover.diskNumbers().size(), status.toNode());
         }

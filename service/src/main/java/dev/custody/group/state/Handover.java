@@ -55,21 +55,23 @@ public record Handover(
      * @param reads those of an undeclared instance. It may be a cold start, which caches what it reads
      * @param wasAdmitted whether that instance has attached, so that a migration may be in progress
      * @param qcow2DiskNumbers the disks whose reads are not recorded, because a migration's target reads their metadata too
+     * @param addedDiskNumbers the disks that the server has gained since the declaration, which the guest may not have
      */
     public record TargetGuard(
             @Stored("instanceNumber") @Nullable Long instanceNumber,
             @Stored("isDeclared") boolean isDeclared,
             @Stored("reads") List<TargetRead> reads,
             @Stored("wasAdmitted") boolean wasAdmitted,
-            @Stored("qcow2DiskNumbers") List<Integer> qcow2DiskNumbers) {
+            @Stored("qcow2DiskNumbers") List<Integer> qcow2DiskNumbers,
+ @Stored("addedDiskNumbers") List<Integer> addedDiskNumbers) {
         public static TargetGuard create(@Nullable Long declaredNumber) {
-            return new TargetGuard(declaredNumber, declaredNumber != null, List.of(), false, List.of());
+            return new TargetGuard(declaredNumber, declaredNumber != null, List.of(), false, List.of(), List.of());
         }
 
         private TargetGuard addInstance(@Nullable Long number) {
             return number == null || (instanceNumber != null && instanceNumber > number)
                     ? this
-                    : new TargetGuard(number, isDeclared, reads, true, qcow2DiskNumbers);
+                    : new TargetGuard(number, isDeclared, reads, true, qcow2DiskNumbers, addedDiskNumbers);
         }
     }
 
@@ -90,6 +92,13 @@ public record Handover(
     public boolean hasTarget(int diskNumber, @Nullable Long connectionId) {
         Target target = targets.get(diskNumber);
         return target != null && connectionId != null && target.connectionId() == connectionId;
+    }
+
+    /** Lists the disks to which the target must be attached before a command can complete the handover. */
+    public List<Integer> listRequiredDiskNumbers() {
+        return diskNumbers.stream()
+                .filter(number -> guard == null || !guard.addedDiskNumbers().contains(number))
+                .toList();
     }
 
     /** Returns the guard's instance number, or null if the source has it too, and so owns one of the disks with it. */
@@ -128,7 +137,7 @@ public record Handover(
                 oldGuard.isDeclared(),
                 reads,
                 oldGuard.wasAdmitted(),
-                oldGuard.qcow2DiskNumbers());
+                oldGuard.qcow2DiskNumbers(), oldGuard.addedDiskNumbers());
         return new Handover(logIndex, serverName, status, diskNumbers, instances, targets, newGuard);
     }
 
@@ -142,8 +151,22 @@ public record Handover(
                         .toList(),
                 oldGuard.wasAdmitted(),
                 Stream.concat(oldGuard.qcow2DiskNumbers().stream(), Stream.of(diskNumber))
-                        .toList());
+                        .toList(), oldGuard.addedDiskNumbers());
         return new Handover(logIndex, serverName, status, diskNumbers, instances, targets, newGuard);
+    }
+
+    /** {@code serverDiskNumbers} must include {@link #diskNumbers}. */
+    Handover extendToDisks(List<Integer> serverDiskNumbers) {
+        TargetGuard oldGuard = requireNonNull(guard);
+        List<Integer> requiredNumbers = listRequiredDiskNumbers();
+        var newGuard = new TargetGuard(
+                oldGuard.instanceNumber(),
+                oldGuard.isDeclared(),
+                oldGuard.reads(),
+                oldGuard.wasAdmitted(),
+                oldGuard.qcow2DiskNumbers(),
+                serverDiskNumbers.stream().filter(number -> !requiredNumbers.contains(number)).toList());
+        return new Handover(logIndex, serverName, status, serverDiskNumbers, instances, targets, newGuard);
     }
 
     /** Keeps the guard, so that a later cancellation still fences the target's number. */

@@ -135,14 +135,19 @@ public final class Handovers {
                 index, findPendingHandover(diskNumber), "another instance has taken one of the disks", owners));
     }
 
-    /** A source that has the target's number may attach another of its disks while the handover is pending. */
+    /** The source may attach another of its disks while the handover is pending. */
     void recordClaim(long index, GroupCommand.ClaimDisk claim, DiskOwners owners) {
         Handover handover = findPendingHandover(claim.diskNumber());
-        if (handover != null
-                && (handover.guard() == null
-                        || !Objects.equals(handover.guard().instanceNumber(), claim.instanceNumber()))) {
+        if (handover != null && !mayBeSource(handover, claim, owners)) {
             recordNewOwner(index, List.of(claim.diskNumber()), owners);
         }
+    }
+
+    private static boolean mayBeSource(Handover handover, GroupCommand.ClaimDisk claim, DiskOwners owners) {
+        return handover.guard() != null
+                && (Objects.equals(handover.guard().instanceNumber(), claim.instanceNumber())
+                        || handover.diskNumbers().stream()
+                                .anyMatch(number -> number != claim.diskNumber() && owners.isOwner(number, claim.instanceNumber())));
     }
 
     void recordSpecChange(long index, @Nullable Layout previousLayout, @Nullable Layout layout, DiskOwners owners) {
@@ -151,10 +156,16 @@ public final class Handovers {
             ServerSpec previous =
                     previousLayout == null ? null : previousLayout.spec().findServer(name);
             ServerSpec server = layout == null ? null : layout.spec().findServer(name);
-            if (Objects.equals(previous, server) || keepsExternalDisks(handover, previous, server)) {
+            if (Objects.equals(previous, server)) {
                 continue;
             }
             logIndex = index;
+            if (layout != null && server != null && keepsExternalDisks(handover, previous, server)) {
+                handovers.put(
+                        name,
+                        handover.extendToDisks(server.listDiskNames().stream().map(layout.diskNames()::indexOf).toList()));
+                continue;
+            }
             cancelIfPending(index, handover, "the server's definition has changed", owners);
             if (previous == null
                     || server == null
@@ -170,10 +181,9 @@ public final class Handovers {
 
     /** An external hypervisor does not notice a cancellation, and would complete its migration to a fenced target. */
     private static boolean keepsExternalDisks(
-            Handover handover, @Nullable ServerSpec previous, @Nullable ServerSpec server) {
+            Handover handover, @Nullable ServerSpec previous, ServerSpec server) {
         return handover.guard() != null
                 && previous != null
-                && server != null
                 && server.driver() == null
                 && server.listDiskNames().containsAll(previous.listDiskNames());
     }
@@ -202,7 +212,7 @@ public final class Handovers {
                     .map(Handover.Target::instanceNumber)
                     .filter(Objects::nonNull)
                     .max(Long::compare)
-                    .ifPresent(number -> claimRemainingDisks(handover, number, state));
+                    .ifPresent(number -> claimRemainingDisks(handover, number, state.getOwners()));
         }
         Handover.Instances instances = handover.instances();
         if (instances != null && handover.status().kind() == HandoverStatus.Kind.LIVE) {
@@ -216,18 +226,11 @@ public final class Handovers {
         handovers.put(handover.serverName(), handover.endWithPhase(Phase.COMPLETED, ""));
     }
 
-    /** The source could otherwise reconnect to a disk that has no target connection, or that was added after the declaration. */
-    private static void claimRemainingDisks(Handover handover, long instanceNumber, GroupState state) {
-        Layout layout = state.getChain().getLayout();
-        ServerSpec server = layout == null ? null : layout.spec().findServer(handover.serverName());
-        if (layout == null || server == null) {
-            return;
-        }
-        for (String diskName : server.listDiskNames()) {
-            int diskNumber = layout.diskNames().indexOf(diskName);
-            if (!handover.targets().containsKey(diskNumber)
-                    && state.getOwners().canClaimDisk(diskNumber, instanceNumber)) {
-                state.getOwners().claimDisk(new GroupCommand.ClaimDisk(diskNumber, instanceNumber));
+    /** The source could otherwise reconnect to a disk that has no target connection. */
+    private static void claimRemainingDisks(Handover handover, long instanceNumber, DiskOwners owners) {
+        for (int diskNumber : handover.diskNumbers()) {
+            if (!handover.targets().containsKey(diskNumber) && owners.canClaimDisk(diskNumber, instanceNumber)) {
+                owners.claimDisk(new GroupCommand.ClaimDisk(diskNumber, instanceNumber));
             }
         }
     }
