@@ -6,4 +6,4 @@
 - **Fix.** A server whose node the region lacks gets its present host, or the default one (`RestoredHosts`). The restore's log entry carries these servers, and its result names the move.
 - **Test.** `RestorePolicyTest.restoresAServerOfARemovedHostOnItsPresentHost`, which failed before the fix.
 
-**Cost.** A new stored field at feature level 2. The prompt lists such a server as changed. A removed host of the other region is restored as it was, and needs an apply.
+**Cost.** A new stored field at feature level 2. The prompt lists such a server as changed. A removed host of the other region had [a later fix](restore-revives-removed-standby-host.md).

@@ -1,5 +1,8 @@
 package dev.custody.simulator;
 
+import dev.custody.model.Outcome;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static dev.custody.simulator.PointFixture.DISK_BYTES;
@@ -19,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestorePolicyTest {
     private final PointFixture fixture = new PointFixture(Duration.ofHours(1));
@@ -67,9 +69,9 @@ class RestorePolicyTest {
         assertThat(result.reason()).isEqualTo(RefusalReason.UNKNOWN_DRIVER);
     }
 
-    @Test
-    @ExpectedToFail(value = "a restore knows only its own region's nodes", withExceptions = AssertionError.class)
-    void restoresNoHostThatTheOtherRegionHasRemoved() {
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void restoresOnlyAHostThatTheOtherRegionStillHas(boolean isRemoved, boolean isLinkCut) {
         List<RegionHosts.Host> hosts = fixture.south.region().listHosts();
         String removedHost = hosts.getFirst().name();
         var server = new ServerSpec("db", 1, "process", Map.of(), Map.of("south", removedHost), original.listDisks());
@@ -79,11 +81,17 @@ class RestorePolicyTest {
         ServerSpec moved = server.withHost("south", hosts.getLast().name());
         BackupFixture.applySpec(north, original.withRestoredServers(List.of(moved)));
         fixture.south.region().editHosts =
-                all -> all.filter(host -> !host.name().equals(removedHost));
+                all -> all.filter(host -> !isRemoved || !host.name().equals(removedHost));
+        if (isLinkCut) {
+            fixture.pair.cutLink();
+        }
 
-        north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(pointId));
+        CommandResult result =
+                north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(pointId).withUnreachablePeerAllowed(isLinkCut));
 
-        assertThat(north.awaitDetail(GROUP_NAME).spec().servers()).containsExactly(moved);
+        assertThat(result.outcome()).isEqualTo(Outcome.DONE);
+        assertThat(north.awaitDetail(GROUP_NAME).spec().servers()).containsExactly(isRemoved ? moved : server);
+        assertThat(result.message().contains(removedHost)).isEqualTo(isRemoved);
     }
 
     @Test

@@ -364,6 +364,35 @@ final class StaleClientsTest {
     }
 
     @Test
+    void restoreNamesThePeersClientsThatItFences() {
+        JobTarget backup = createBackup();
+        attachMirroredClient();
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+        pair.awaitMirrored(south, GROUP_NAME);
+
+        assertThat(completeJob(south, JobAction.RESTORE_IN_PLACE, backup).message())
+                .contains("192.0.2.1", "custody attachment clear");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no surviving node has a record of the client or the name", withExceptions = AssertionError.class)
+    void clientOfALostRegionCannotWriteToANewGroupWithTheNameOfItsUnmirroredOne() {
+        var creation = new GroupRequest.ApplySpec(Deployment.createSpec("lost", 60_000, true), false);
+        ExportName export = ExportName.parseName("lost/data");
+        pair.cutLink();
+        north.region().placeGroup("lost");
+        north.awaitReply("lost", creation);
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", null, export).writeByte(0)).isNull();
+        north.region().listNodes().forEach(SimulatedNode::crash);
+
+        south.region().placeGroup("lost");
+        south.awaitReply("lost", creation);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", null, export).writeByte(0))
+                .isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
     void standbyHearsOfAClientWhileTheMirrorIsPaused() {
         pair.runJob(north, JobAction.PAUSE_MIRROR);
         pair.scheduler.runFor(Duration.ofSeconds(5));

@@ -58,13 +58,13 @@ record RestoreInPlaceAction(
                 () -> rules.checkOwnership(expectedEpoch),
                 new StateLimits(context)::checkNewBackup,
                 () -> new ServerCheck(servers.describeHosts())
-                        .checkAppliedSpec(placeServers().computeSpec(), null));
+                        .checkAppliedSpec(placeServers(null).computeSpec(), null));
     }
 
-    private RestoredHosts placeServers() {
+    private RestoredHosts placeServers(@Nullable PeerReport report) {
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
         return new RestoredHosts(
-                servers.describeHosts(), layout.spec(), backup.layout().spec());
+                servers.describeHosts(), context.getRegions().peerRegion(), report == null ? null : report.hosts(), layout.spec(), backup.layout().spec());
     }
 
     /** The first checks of the peer and the clients avoid stopping the servers for a restore that will be refused. */
@@ -72,7 +72,7 @@ record RestoreInPlaceAction(
     public void execute(AttemptRun run) {
         Consumer<@Nullable PeerReport> handleReport = report -> {
             if (run.isAllowed(() -> report == null && isPeerOptional ? null : checkPeer(report))) {
-                clientCheck.runWithoutClients(run, force, () -> stopServers(run, report != null));
+                clientCheck.runWithoutClients(run, force, () -> stopServers(run, report));
             }
         };
         if (!isPeerOptional) {
@@ -85,26 +85,26 @@ record RestoreInPlaceAction(
     }
 
     /** The confirmation is checked last, so that a restore that was shown as refused is refused for the same reason. */
-    private void stopServers(AttemptRun run, boolean hasPeerAnswered) {
+    private void stopServers(AttemptRun run, @Nullable PeerReport firstReport) {
         if (run.isAllowed(() -> confirmation.checkRestore(context, backup))) {
-            servers.runAfterStop(run, stop -> checkAfterStop(stop, hasPeerAnswered));
+            servers.runAfterStop(run, stop -> checkAfterStop(stop, firstReport));
         }
     }
 
     /** A peer that has answered the first check must answer again, because it can take over during any of the waits. */
-    private void checkAfterStop(ServerControl.Stop stop, boolean hasPeerAnswered) {
+    private void checkAfterStop(ServerControl.Stop stop, @Nullable PeerReport firstReport) {
         AttemptRun run = stop.run();
         Consumer<Set<Long>> checkPeerAndRestore = closedIds -> {
             if (!run.isAllowed()) {
                 return;
             }
-            if (!hasPeerAnswered || run.attempt().dryRun()) {
-                logRestore(run, stop.result(), closedIds);
+            if (firstReport == null || run.attempt().dryRun()) {
+                logRestore(run, stop.result(), closedIds, firstReport);
                 return;
             }
             mirror.awaitFreshReport(null, clientCheck.<@Nullable PeerReport>deferAttachesUntil(report -> {
                 if (run.isAllowed(() -> checkPeer(report))) {
-                    logRestore(run, stop.result(), closedIds);
+                    logRestore(run, stop.result(), closedIds, report);
                 }
             }));
         };
@@ -115,7 +115,7 @@ record RestoreInPlaceAction(
         return new ChangeRules(context).checkRestoreAgainstPeer(report);
     }
 
-    private void logRestore(AttemptRun run, StopResult unstoppedServers, Set<Long> closedConnectionIds) {
+    private void logRestore(AttemptRun run, StopResult unstoppedServers, Set<Long> closedConnectionIds, @Nullable PeerReport report) {
         if (run.refuseIfPresent(confirmation.checkRestore(context, backup))) {
             return;
         }
@@ -127,7 +127,7 @@ record RestoreInPlaceAction(
             UnmanagedClientCheck.clearUnguardedWriters(context, closedConnectionIds);
         }
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
-        RestoredHosts hosts = placeServers();
+        RestoredHosts hosts = placeServers(report);
         GroupSpec restored = hosts.computeSpec();
 
         String message = RestoreConfirmation.formatSource(backup)
@@ -137,6 +137,7 @@ record RestoreInPlaceAction(
                 + (newBackupId == null ? "" : "; what it replaced is backup " + newBackupId)
                 + BackupLosses.describeLosses(backup)
                 + (run.attempt().dryRun() ? "" : UnmanagedClientCheck.formatWarning(context))
+                + UnmanagedClientCheck.formatPeerHostWarning(context)
                 + CommandResults.describeUnstopped(unstoppedServers);
         boolean keepsPolicy = context.getRegions().featureLevel() >= FeatureLevels.SECOND;
         // A comparison pairs disks by number, and a group that was created again may number them differently.
