@@ -12,5 +12,6 @@ Found by a model tester of 0.4.0 (`dead_target_kills_migration_source`). The sou
 
 **What remains.** A target that dies after the primary has read its last report still takes the guest's memory with it, and is reported as `crashed`. Keeping the source until the target has resumed
 does not help: the completing entry fences the source's connections, and must precede the target's first instruction.
+A further entry could give the disks back if the target provably never ran, but a target that dies a moment later loses the same memory. No acknowledged write is lost (`keepsTheMemoryOfAGuestWhoseTargetExitsDuringTheCommit`, expected to fail).
 
 **Cost.** Both hosts poll their machines for longer.

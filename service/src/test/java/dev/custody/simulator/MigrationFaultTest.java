@@ -1,5 +1,9 @@
 package dev.custody.simulator;
 
+import dev.custody.model.CustodyState;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.custody.model.ServerStopText;
+import dev.custody.model.Outcome;
 import static dev.custody.model.ServerAction.MIGRATE;
 import static dev.custody.model.ServerAction.RESTART;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
@@ -164,6 +168,99 @@ final class MigrationFaultTest {
         assertThat(north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.HELD);
         assertCancellation("writes are held");
         assertThat(migrations.changeServer(MIGRATE, targetName)).contains("writes are held");
+    }
+
+    @Test
+    void beginsNoLastPhaseAtTheStartOfAHold() {
+        GroupSpec spec = Deployment.replacePolicy(north.awaitDetail(GROUP_NAME).spec(), GroupSpec.RpoPolicy.STRICT);
+        north.awaitReply(GROUP_NAME, new GroupRequest.ApplySpec(spec, false));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        beginPendingMigration();
+        pair.cutLink();
+        pair.awaitStatus(north, status -> status.writeRestriction() == WriteRestriction.HELD);
+
+        source.isThawPending = false;
+        pair.scheduler.runFor(Duration.ofSeconds(4));
+
+        assertThat(source.listLiveAppenders()).isNotEmpty().noneMatch(RecordAppender::isPaused);
+    }
+
+    /** An idle machine notices a restart of its node only at its next request. */
+    @Test
+    void sourceReconnectsWithoutCancellingItsMigration() {
+        beginPendingMigration();
+        pair.scheduler.runFor(Duration.ofSeconds(2));
+
+        source.listLiveAppenders().forEach(RecordAppender::dropConnection);
+        pair.scheduler.runFor(Duration.ofSeconds(3));
+        source.isThawPending = false;
+
+        ServerStatus server = migrations.awaitRunningServer();
+        assertThat(server.handover().reason()).isEmpty();
+        assertThat(server.host()).isEqualTo(targetName);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 200, 1_000})
+    void removalOfADiskEndsAMigrationThatHasJustBeenDeclared(int delayMillis) {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        ServerSpec machine = spec.servers().getFirst();
+        var reduced = new ServerSpec(
+                "db", 1, machine.driver(), Map.of(), machine.hosts(), machine.disks().subList(0, 1));
+        var removal = new GroupRequest.ApplySpec(
+                Deployment.replaceServers(spec, List.of(reduced), null), false, null, false, "removal", "ann", true, Map.of());
+        List<ServerInstance> signalledInstances = new ArrayList<>();
+        source.stopRequestListener = signalledInstances::add;
+        source.isThawPending = true;
+        assertThat(migrations.changeServer(MIGRATE, targetName)).isNull();
+        pair.scheduler.runFor(Duration.ofMillis(delayMillis));
+
+        Outcome outcome = Outcome.RUNNING;
+        for (int pollIndex = 0; pollIndex < 30 && outcome == Outcome.RUNNING; pollIndex++) {
+            outcome = north.awaitReply(GROUP_NAME, removal).result().outcome();
+            pair.scheduler.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(outcome).isEqualTo(Outcome.DONE);
+        assertThat(signalledInstances).hasSize(1);
+        assertThat(migrations.awaitRunningServer().handover().phase()).isEqualTo(Phase.CANCELLED);
+        assertThat(target.listAdoptedInstances()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the entry that fences the source must precede the target's first instruction",
+            withExceptions = AssertionError.class)
+    void keepsTheMemoryOfAGuestWhoseTargetExitsDuringTheCommit() {
+        target.resumeListener = target::killInstance;
+
+        migrations.changeServer(MIGRATE, targetName);
+        migrations.awaitRunningServer();
+
+        assertThat(source.bootCount + target.bootCount).isOne();
+    }
+
+    @Test
+    void failoverThatIsTakenBackNamesItsKilledServer() {
+        source.ignoresStop = true;
+        pair.awaitMirrored();
+        var status = north.awaitStatus(GROUP_NAME);
+        var attempt = new GroupRequest.Attempt(
+                "request", 1, status.term(), status.epoch(), status.requestRecordCount(), "ann", false);
+        var failover = new GroupRequest.Change(attempt, JobAction.FAILOVER, JobTarget.NONE);
+        // The release follows the kill, before north has noticed the cut.
+        source.stopRequestListener = _ -> pair.scheduler.schedule(source.stopGrace.minusMillis(200), pair::cutLink);
+        var _ = north.region().callGroup(GROUP_NAME, failover);
+        pair.awaitStatus(north, current -> current.state() == CustodyState.RELEASED);
+        status = north.awaitStatus(GROUP_NAME);
+        var takeover = new GroupRequest.Attempt(
+                "takeover", 1, status.term(), status.epoch(), status.requestRecordCount(), "ann", false);
+
+        north.awaitReply(GROUP_NAME, new GroupRequest.TakeOver(takeover, true));
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(north.awaitReply(GROUP_NAME, failover).result().message())
+                .contains("took custody back", ServerStopText.KILLED_PREFIX + "db");
     }
 
     @Test

@@ -52,6 +52,15 @@ final class RecordAppender {
         isPaused = pauses;
     }
 
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    /** The next request attaches again. */
+    void dropConnection() {
+        handle = null;
+    }
+
     boolean hasPendingRequest() {
         return isWaiting;
     }

@@ -151,7 +151,8 @@ final class ReleaseCompletion {
                         ? "{local} took custody back"
                         : "{peer} took over without the final snapshot")
                 + " before the failover had finished; no data was discarded. Next: custody group show {group}";
-        return CommandResult.createFailed(null, context.getRules().formatMessage(template), epoch);
+        return CommandResult.createFailed(
+                null, context.getRules().formatMessage(template) + running.result().message(), epoch);
     }
 
     /** Returns null while the final snapshot may still arrive. */

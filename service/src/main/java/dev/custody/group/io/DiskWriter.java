@@ -228,12 +228,13 @@ public final class DiskWriter {
 
     /**
      * The client of a handover's target may have left it for this connection, so that the target's write would be a late one.
-     * A connection with another instance number belongs to another client.
+     * A connection with another instance number belongs to another client, as does that of a managed server's source.
      */
     private void cancelOlderHandover(Attachment attachment) {
         Handover handover = context.getProposed().getHandovers().findPendingHandover(attachment.diskNumber());
         Handover.Target target = handover == null ? null : handover.targets().get(attachment.diskNumber());
         if (handover != null
+                && handover.instances() == null
                 && target != null
                 && attachment.logIndex() >= target.logIndex()
                 && (handover.guard() == null || !target.isOtherInstance(attachment))) {

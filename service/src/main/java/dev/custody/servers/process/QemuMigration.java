@@ -76,19 +76,27 @@ record QemuMigration(QemuMonitor monitor) {
                     .formatted(status, migration.path("error-desc").asText())
                     .strip());
         }
+        // The target would resume a guest that an operator has paused. A target is paused once its transfer has completed.
+        if (migration.has("ram") && !status.equals("completed") && monitor.queryStatus().equals("paused")) {
+            throw new IOException("the guest was paused through its monitor");
+        }
         return status.equals("completed");
     }
 
-    /** A machine that has not begun to send is left alone, because an operator may have paused it. */
+    /** A source that an operator has paused stays paused. */
     boolean resumeMachine() throws IOException {
         if (readIndex() == null) {
             return true;
         }
-        if (!ENDED_STATUSES.contains(queryMigration().path("status").asText())) {
+        String status = queryMigration().path("status").asText();
+        if (!ENDED_STATUSES.contains(status)) {
             monitor.runCommand("migrate_cancel");
             return false;
         }
-        monitor.runCommand("cont");
+        // A source that the transfer has stopped has another status than "paused".
+        if (status.equals("completed") || !monitor.queryStatus().equals("paused")) {
+            monitor.runCommand("cont");
+        }
         Files.delete(resolveFile(INDEX_FILE));
         return true;
     }
