@@ -6,5 +6,5 @@
 - **Fix.** A hook runs under timeout(1), in its own process group. A shell in that group kills it when the node's pipe closes.
 - **Rejected.** timeout(1) alone, which leaves an orphan a minute by default. A parent-death signal, which Linux sends when the starting thread ends.
 - **Cost.** Three more processes for each run, and a missing program is reported as exit code 127. Probes are unchanged, because an orphaned one changes nothing.
-- **Open.** The hook of a paused node runs until its timeout, and can end after a later run. A node cannot fence a write to another system.
+- **Later.** The hook of a paused node runs until its timeout, so [a new primary runs it once more](paused-primary-hook-ends-last.md).
 - **Test.** `ProcessCommandsTest.hookEndsAlthoughItsNodeIsKilledOrPaused`. Only its first case, the kill, was run without the fix.

@@ -13,6 +13,8 @@ import java.util.function.Supplier;
 
 /** Probes and hooks that end at once, with the results that a test has set. By default there are none. */
 public final class FakeCommands implements HostCommands {
+    public static final Duration HOOK_TIMEOUT = Duration.ofMinutes(1);
+
     public record HookRun(String hookName, Event event) {}
 
     public Duration readyTimeout;
@@ -59,6 +61,11 @@ public final class FakeCommands implements HostCommands {
     @Override
     public List<String> listHookNames() {
         return hookNames;
+    }
+
+    @Override
+    public Duration getHookTimeout(String hookName) {
+        return HOOK_TIMEOUT;
     }
 
     @Override

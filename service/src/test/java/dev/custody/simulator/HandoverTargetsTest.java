@@ -1,6 +1,5 @@
 package dev.custody.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.custody.model.ServerAction.CANCEL_HANDOVER;
 import static dev.custody.model.ServerAction.COMPLETE_HANDOVER;
 import static dev.custody.model.ServerAction.DECLARE_HANDOVER;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -1,24 +1,23 @@
 package dev.custody.simulator;
 
-import dev.custody.model.CustodyState;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.custody.model.ServerStopText;
-import dev.custody.model.Outcome;
 import static dev.custody.model.ServerAction.MIGRATE;
 import static dev.custody.model.ServerAction.RESTART;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.HandoverStatus.Phase;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerCondition;
 import dev.custody.model.ServerSpec;
 import dev.custody.model.ServerStatus;
+import dev.custody.model.ServerStopText;
 import dev.custody.model.WriteRestriction;
 import dev.custody.servers.ServerInstance;
 import java.time.Duration;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A managed machine's live migration meets a change of its definition, or a fault. */
 final class MigrationFaultTest {
@@ -206,9 +206,21 @@ final class MigrationFaultTest {
         GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
         ServerSpec machine = spec.servers().getFirst();
         var reduced = new ServerSpec(
-                "db", 1, machine.driver(), Map.of(), machine.hosts(), machine.disks().subList(0, 1));
+                "db",
+                1,
+                machine.driver(),
+                Map.of(),
+                machine.hosts(),
+                machine.disks().subList(0, 1));
         var removal = new GroupRequest.ApplySpec(
-                Deployment.replaceServers(spec, List.of(reduced), null), false, null, false, "removal", "ann", true, Map.of());
+                Deployment.replaceServers(spec, List.of(reduced), null),
+                false,
+                null,
+                false,
+                "removal",
+                "ann",
+                true,
+                Map.of());
         List<ServerInstance> signalledInstances = new ArrayList<>();
         source.stopRequestListener = signalledInstances::add;
         source.isThawPending = true;

@@ -607,6 +607,94 @@ class OrderedRecoveryTest {
     }
 
     @Test
+    void startsOnceTheTakeoverOfItsDependencyIsRefused() {
+        createTiers(1);
+        runJob(pair.north, JobAction.RELEASE, false, List.of(WEB));
+        String requestId = submitJob(pair.south, JobAction.TAKEOVER, false, List.of(DATABASE, WEB));
+
+        pair.scheduler.runFor(Duration.ofSeconds(15));
+
+        assertThat(listStarts(WEB)).hasSize(1);
+        assertThat(awaitJob(pair.south, requestId).get(DATABASE).reason()).isEqualTo(RefusalReason.PEER_ACTIVE);
+    }
+
+    /** One apply creates both groups, in any order. If the second creation fails, the dependency stays deleted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newGroupWaitsForTheNewCreationOfADeletedDependency(boolean isCreated) {
+        createTiers(1);
+        GroupSpec database = pair.north.awaitDetail(DATABASE).spec();
+        GroupSpec web = pair.north.awaitDetail(WEB).spec();
+        runJob(pair.north, JobAction.DELETE_GROUP, false, List.of(DATABASE, WEB));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        applySpec(web);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        if (isCreated) {
+            applySpec(database);
+        }
+        pair.scheduler.runFor(Duration.ofMinutes(1));
+
+        assertThat(starts)
+                .filteredOn(start -> start.group().equals(WEB))
+                .singleElement()
+                .matches(start -> start.readyGroups().contains(DATABASE) == isCreated);
+    }
+
+    @Test
+    void restoredGroupStartsAtOnceWithoutADeletedDependency() {
+        createTiers(1);
+        String backupId = runJob(pair.north, JobAction.CREATE_BACKUP, false, List.of(WEB))
+                .get(WEB)
+                .backupId();
+        runJob(pair.north, JobAction.DELETE_GROUP, false, List.of(DATABASE));
+        long startMillis = pair.scheduler.getTimeMillis();
+
+        pair.north.runJob(WEB, JobAction.RESTORE_IN_PLACE, false, JobTarget.selectBackup(backupId));
+
+        assertThat(starts).hasSize(1);
+        assertThat(pair.scheduler.getTimeMillis() - startMillis).isLessThan(BOOT_DURATION.toMillis() + 20_000);
+    }
+
+    /** A paused node's hook goes on, like this one of a crashed node. */
+    @Test
+    void publishesTheNewHostAfterTheHookOfAnEarlierPrimaryHasEnded() {
+        createTiers(1);
+        List<String> publishedHosts = new ArrayList<>();
+        List<String> slowHookNodes = new ArrayList<>();
+        hostsByRegion
+                .get("south")
+                .forEach((nodeName, host) -> host.commands.hookResult = () -> {
+                    String serverHost =
+                            host.commands.hookRuns.getLast().event().hosts().get("main");
+                    if (!slowHookNodes.isEmpty()) {
+                        publishedHosts.add(serverHost);
+                        return CompletableFuture.completedFuture(Optional.empty());
+                    }
+                    slowHookNodes.add(nodeName);
+                    pair.scheduler.schedule(
+                            FakeCommands.HOOK_TIMEOUT.minusSeconds(1), () -> publishedHosts.add(serverHost));
+                    return new CompletableFuture<>();
+                });
+        runJob(pair.north, JobAction.FAILOVER, false, List.of(OTHER));
+        pair.scheduler.runUntil("the first hook runs", () -> !slowHookNodes.isEmpty(), Duration.ofMinutes(1));
+        pair.restartRegion(pair.south, _ -> {});
+        String idleHost = hostsByRegion.get("south").entrySet().stream()
+                .filter(entry -> entry.getValue().listAdoptedInstances().isEmpty())
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+
+        pair.south.awaitReply(
+                OTHER,
+                new GroupRequest.ChangeServer(
+                        "main", ServerAction.RESTART, idleHost, "move", Long.MAX_VALUE, false, null, false));
+        pair.scheduler.runFor(Duration.ofMinutes(5));
+
+        assertThat(publishedHosts).endsWith(idleHost).hasSizeLessThan(6);
+    }
+
+    @Test
     void restoresADeletedGroupWithItsDependencies() {
         createTiers(1);
         String backupId = runJob(pair.north, JobAction.DELETE_GROUP, false, List.of(WEB))

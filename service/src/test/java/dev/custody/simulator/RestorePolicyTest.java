@@ -1,8 +1,5 @@
 package dev.custody.simulator;
 
-import dev.custody.model.Outcome;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static dev.custody.simulator.PointFixture.DISK_BYTES;
@@ -13,6 +10,7 @@ import dev.custody.model.DiskSpec;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
+import dev.custody.model.Outcome;
 import dev.custody.model.PointSchedule;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionHosts;
@@ -22,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RestorePolicyTest {
     private final PointFixture fixture = new PointFixture(Duration.ofHours(1));
@@ -86,8 +86,11 @@ class RestorePolicyTest {
             fixture.pair.cutLink();
         }
 
-        CommandResult result =
-                north.runJob(GROUP_NAME, JobAction.RESTORE_IN_PLACE, true, JobTarget.selectBackup(pointId).withUnreachablePeerAllowed(isLinkCut));
+        CommandResult result = north.runJob(
+                GROUP_NAME,
+                JobAction.RESTORE_IN_PLACE,
+                true,
+                JobTarget.selectBackup(pointId).withUnreachablePeerAllowed(isLinkCut));
 
         assertThat(result.outcome()).isEqualTo(Outcome.DONE);
         assertThat(north.awaitDetail(GROUP_NAME).spec().servers()).containsExactly(isRemoved ? moved : server);

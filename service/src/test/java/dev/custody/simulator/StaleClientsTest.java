@@ -375,14 +375,17 @@ final class StaleClientsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no surviving node has a record of the client or the name", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "no surviving node has a record of the client or the name",
+            withExceptions = AssertionError.class)
     void clientOfALostRegionCannotWriteToANewGroupWithTheNameOfItsUnmirroredOne() {
         var creation = new GroupRequest.ApplySpec(Deployment.createSpec("lost", 60_000, true), false);
         ExportName export = ExportName.parseName("lost/data");
         pair.cutLink();
         north.region().placeGroup("lost");
         north.awaitReply("lost", creation);
-        assertThat(new ClientConnection(north, 0, "192.0.2.1", null, export).writeByte(0)).isNull();
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", null, export).writeByte(0))
+                .isNull();
         north.region().listNodes().forEach(SimulatedNode::crash);
 
         south.region().placeGroup("lost");

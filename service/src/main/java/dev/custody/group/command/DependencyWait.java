@@ -5,6 +5,7 @@ import dev.custody.group.primary.ReadinessQueries;
 import dev.custody.group.rpc.GroupReply.Readiness;
 import dev.custody.group.rpc.GroupReply.Readiness.State;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.group.state.GroupState;
 import dev.custody.model.AbortedFailover;
 import dev.custody.model.Names;
 import dev.custody.model.RecoveryTimeline;
@@ -193,12 +194,23 @@ final class DependencyWait {
             case DELETED ->
                 Names.isDrillName(groupName)
                         ? applyTimeout(reply, progressMillis, ServerStartWaiter.START_TIMEOUT)
-                        : skipDependency(groupName, reply);
+                        : mayBeCreatedAgain()
+                                ? new Readiness(State.WAITING, reply.groupNames(), reply.cause())
+                                : skipDependency(groupName, reply);
             case READY_IN_PEER ->
                 acceptsPeer
                         ? skipDependency(groupName, reply)
                         : new Readiness(State.WAITING, reply.groupNames(), reply.cause());
         };
+    }
+
+    /** An apply refuses a deleted dependency unless its file creates that again, which may take longer than this group's creation. */
+    private boolean mayBeCreatedAgain() {
+        GroupState state = context.getProposed();
+        return timeline != null
+                && state.getCustody().current().requestId().isEmpty()
+                && state.getOrigin() == null
+                && !hasElapsed(progressMillis, ServerStartWaiter.START_TIMEOUT);
     }
 
     private @Nullable Readiness skipDependency(String groupName, Readiness reply) {

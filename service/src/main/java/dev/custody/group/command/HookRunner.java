@@ -8,6 +8,7 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.RecoveryTimeline;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -27,12 +28,21 @@ final class HookRunner {
     private final Map<String, CompletableFuture<Optional<String>>> runs = new TreeMap<>();
     private final Map<String, Backoff> backoffs = new HashMap<>();
 
+    /** The hooks that were pending when this primary began. A paused earlier primary's run may last for another timeout. */
+    private final List<String> inheritedHookNames;
+
+    private final long startMillis;
+
+    /** {@code durationMillis} is 0 for the wait that follows a success. */
     private record Backoff(long durationMillis, long endMillis) {}
 
     HookRunner(PrimaryContext context, Hooks hooks, ServerControl servers) {
         this.context = context;
         this.hooks = hooks;
         this.servers = servers;
+        RecoveryTimeline timeline = context.getCommitted().findActiveTimeline();
+        inheritedHookNames = timeline == null ? List.of() : timeline.startup().pendingHooks();
+        startMillis = context.getLoop().getMonotonicMillis();
     }
 
     /** {@code timeline} is the proposed one. A hook runs only once the readiness has committed. */
@@ -47,6 +57,7 @@ final class HookRunner {
         for (String hookName : timeline.startup().pendingHooks()) {
             Backoff backoff = backoffs.get(hookName);
             if (!runs.containsKey(hookName)
+                    && committed.startup().pendingHooks().contains(hookName)
                     && (backoff == null || context.getLoop().getMonotonicMillis() >= backoff.endMillis())) {
                 startHook(hookName, timeline);
             }
@@ -62,30 +73,36 @@ final class HookRunner {
 
     private void startHook(String hookName, RecoveryTimeline timeline) {
         long epoch = context.getProposedEpoch();
+        long overlapEndMillis = startMillis + hooks.getHookTimeout(hookName).toMillis();
+        boolean mayBeOverwritten =
+                inheritedHookNames.contains(hookName) && context.getLoop().getMonotonicMillis() < overlapEndMillis;
         var run = hooks.runHook(
                 hookName, new Hooks.Event(context.getGroupName(), epoch, timeline.requestId(), servers.mapHosts()));
         runs.put(hookName, run);
         run.thenAccept(failure -> context.getLoop().execute(() -> {
             RecoveryTimeline current = context.getProposed().findActiveTimeline();
             if (runs.remove(hookName, run) && current != null && context.getProposedEpoch() == epoch) {
-                failure.ifPresentOrElse(
-                        cause -> recordFailure(current, hookName, cause),
-                        () -> logResult(
-                                current.withStartup(current.startup().withoutHook(hookName)),
-                                "hook " + hookName + " succeeded",
-                                AuditEvent.DONE));
+                if (failure.isPresent()) {
+                    recordFailure(current, hookName, failure.get());
+                } else if (mayBeOverwritten) {
+                    backoffs.put(hookName, new Backoff(0, overlapEndMillis));
+                } else {
+                    logResult(
+                            current.withStartup(current.startup().withoutHook(hookName)),
+                            "hook " + hookName + " succeeded",
+                            AuditEvent.DONE);
+                }
             }
         }));
     }
 
     /** Only a primary's first failure is logged in the group. */
     private void recordFailure(RecoveryTimeline timeline, String hookName, String cause) {
-        Backoff previous = backoffs.get(hookName);
-        long durationMillis =
-                previous == null ? MIN_BACKOFF_MILLIS : Math.min(2 * previous.durationMillis(), MAX_BACKOFF_MILLIS);
+        long previousMillis = backoffs.getOrDefault(hookName, new Backoff(0, 0)).durationMillis();
+        long durationMillis = Math.clamp(2 * previousMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
         backoffs.put(hookName, new Backoff(durationMillis, context.getLoop().getMonotonicMillis() + durationMillis));
         LOG.warn("group={} hook={}: {}; backoffMillis={}", context.getGroupName(), hookName, cause, durationMillis);
-        if (previous == null) {
+        if (previousMillis == 0) {
             String note = "hook %s failed: %s".formatted(hookName, cause);
             logResult(timeline.withStartup(timeline.startup().withNote(note)), note, "failed");
         }

@@ -109,7 +109,13 @@ public final class PeerSteps {
                                 ? null
                                 : new ServerCheck(servers.describeHosts())
                                         .checkAppliedSpec(
-                                                new RestoredHosts(servers.describeHosts(), context.getRegions().peerRegion(), null, layout.spec(), spec)
+                                                new RestoredHosts(
+                                                                servers.describeHosts(),
+                                                                context.getRegions()
+                                                                        .peerRegion(),
+                                                                null,
+                                                                layout.spec(),
+                                                                spec)
                                                         .computeSpec(),
                                                 null),
                         () -> new ChangeRules(context).checkRestoreAgainstPeer(report))) {

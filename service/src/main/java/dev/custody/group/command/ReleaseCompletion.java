@@ -152,7 +152,9 @@ final class ReleaseCompletion {
                         : "{peer} took over without the final snapshot")
                 + " before the failover had finished; no data was discarded. Next: custody group show {group}";
         return CommandResult.createFailed(
-                null, context.getRules().formatMessage(template) + running.result().message(), epoch);
+                null,
+                context.getRules().formatMessage(template) + running.result().message(),
+                epoch);
     }
 
     /** Returns null while the final snapshot may still arrive. */

@@ -64,7 +64,11 @@ record RestoreInPlaceAction(
     private RestoredHosts placeServers(@Nullable PeerReport report) {
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout(), "an active group has a spec");
         return new RestoredHosts(
-                servers.describeHosts(), context.getRegions().peerRegion(), report == null ? null : report.hosts(), layout.spec(), backup.layout().spec());
+                servers.describeHosts(),
+                context.getRegions().peerRegion(),
+                report == null ? null : report.hosts(),
+                layout.spec(),
+                backup.layout().spec());
     }
 
     /** The first checks of the peer and the clients avoid stopping the servers for a restore that will be refused. */
@@ -115,7 +119,8 @@ record RestoreInPlaceAction(
         return new ChangeRules(context).checkRestoreAgainstPeer(report);
     }
 
-    private void logRestore(AttemptRun run, StopResult unstoppedServers, Set<Long> closedConnectionIds, @Nullable PeerReport report) {
+    private void logRestore(
+            AttemptRun run, StopResult unstoppedServers, Set<Long> closedConnectionIds, @Nullable PeerReport report) {
         if (run.refuseIfPresent(confirmation.checkRestore(context, backup))) {
             return;
         }

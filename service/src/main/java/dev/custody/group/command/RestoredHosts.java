@@ -1,12 +1,11 @@
 package dev.custody.group.command;
 
-import org.jspecify.annotations.Nullable;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerSpec;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Places the servers of a restore in place. No apply can change a backup's {@code hosts}, so a server whose node a region no
@@ -14,9 +13,11 @@ import java.util.stream.Collectors;
  *
  * @param peer null if the peer region has not listed its nodes. The servers of {@code present} then keep their hosts there
  */
-record RestoredHosts(RegionHosts region, String peerRegion, @Nullable RegionHosts peer, GroupSpec present, GroupSpec backup) {
+record RestoredHosts(
+        RegionHosts region, String peerRegion, @Nullable RegionHosts peer, GroupSpec present, GroupSpec backup) {
     GroupSpec computeSpec() {
-        return backup.withRestoredServers(backup.servers().stream().map(this::placeServer).toList());
+        return backup.withRestoredServers(
+                backup.servers().stream().map(this::placeServer).toList());
     }
 
     /** Returns a clause of the result's message for each host that is not restored. */
@@ -25,7 +26,8 @@ record RestoredHosts(RegionHosts region, String peerRegion, @Nullable RegionHost
         for (ServerSpec server : backup.servers()) {
             if (hasRemovedHost(region, server)) {
                 suffix.append("; server %s runs on %s instead of the removed node %s"
-                        .formatted(server.name(), region.findHostName(placeServer(server)), region.findHostName(server)));
+                        .formatted(
+                                server.name(), region.findHostName(placeServer(server)), region.findHostName(server)));
             }
             if (mayLackPeerHost(server)) {
                 suffix.append("; in %s, server %s has %s instead of the %s node %s"

@@ -20,6 +20,7 @@ import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.PeerReport;
+import dev.custody.model.AbortedFailover;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Names;
 import dev.custody.model.RecoveryTimeline;
@@ -191,7 +192,7 @@ public final class ServerStartup {
                             State.READY_IN_PEER,
                             List.of(context.getGroupName()),
                             "it runs in " + peerRegion,
-                            report.abortedFailover())
+                            findAbortedMove(report))
                     : createReadiness(State.PENDING_IN_PEER, "it is active in " + peerRegion + ", and not ready");
         }
         if (context.getCommitted().isDeleted()) {
@@ -200,6 +201,18 @@ public final class ServerStartup {
         return createReadiness(
                 report != null && report.record().custody().isReleased() ? State.PENDING_IN_PEER : State.PENDING,
                 "it is not active in " + context.getRegions().localRegion());
+    }
+
+    /**
+     * Returns the later of the peer's aborted failover and this region's aborted takeover. A takeover is refused before its dependants
+     * become active, and stays refused while the peer is active, so it has the age 0.
+     */
+    private @Nullable AbortedFailover findAbortedMove(PeerReport report) {
+        RequestTable.Entry takeover = context.getCommitted().getRequests().findAbortedTakeover();
+        AbortedFailover failover = report.abortedFailover();
+        return takeover == null || (failover != null && failover.ageMillis() < getTimeMillis() - takeover.timeMillis())
+                ? failover
+                : new AbortedFailover(takeover.requestId(), 0);
     }
 
     /** A group without managed servers takes part only to pass its dependencies on to its dependants. */

@@ -123,12 +123,14 @@ public final class UnmanagedClientCheck {
 
     /** Returns a clause that names the hosts which a restore in place fences, or an empty string. */
     static String formatPeerHostWarning(PrimaryContext context) {
-        List<String> hosts = context.getProposed().getExternalClients().getPeerHosts().all();
+        List<String> hosts =
+                context.getProposed().getExternalClients().getPeerHosts().all();
         return hosts.isEmpty()
                 ? ""
                 : context.getRules()
-                        .formatMessage("; {group}/DISK refuses the writes of hosts whose clients in {peer} have not sent NBD_CMD_DISC: "
-                                + NameLists.abbreviateNames(hosts) + describeRemedy("{local}"));
+                        .formatMessage(
+                                "; {group}/DISK refuses the writes of hosts whose clients in {peer} have not sent NBD_CMD_DISC: "
+                                        + NameLists.abbreviateNames(hosts) + describeRemedy("{local}"));
     }
 
     /** A name that was deleted keeps its clients, which would reconnect to the new group's disks. */

@@ -1,5 +1,6 @@
 package dev.custody.group.primary;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,9 @@ public interface Hooks {
     record Event(String groupName, long epoch, String requestId, Map<String, String> hosts) {}
 
     List<String> listHookNames();
+
+    /** Returns zero if the hook is not defined. */
+    Duration getHookTimeout(String hookName);
 
     /** Completes on any thread: with the cause of a failure, or empty. A cancellation prevents or kills the run. */
     CompletableFuture<Optional<String>> runHook(String hookName, Event event);

@@ -48,9 +48,10 @@ public final class RunningCalls {
         });
     }
 
-    /** Reads and writes never time out, so their clients' queue depths already limit them. */
+    /** Reads and writes never time out, so their clients' queue depths already limit them. A read's admission waits for no write. */
     public boolean exceedsLimit(GroupRequest<?> request) {
         return !(request instanceof GroupRequest.Write || request instanceof GroupRequest.Read)
+                && !(request instanceof GroupRequest.AwaitAdmission admission && !admission.isWrite())
                 && callsByCategory.getOrDefault(getCategory(request), Set.of()).size() > MAX_CALL_COUNT_PER_CATEGORY;
     }
 

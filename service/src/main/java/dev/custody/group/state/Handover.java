@@ -63,7 +63,7 @@ public record Handover(
             @Stored("reads") List<TargetRead> reads,
             @Stored("wasAdmitted") boolean wasAdmitted,
             @Stored("qcow2DiskNumbers") List<Integer> qcow2DiskNumbers,
- @Stored("addedDiskNumbers") List<Integer> addedDiskNumbers) {
+            @Stored("addedDiskNumbers") List<Integer> addedDiskNumbers) {
         public static TargetGuard create(@Nullable Long declaredNumber) {
             return new TargetGuard(declaredNumber, declaredNumber != null, List.of(), false, List.of(), List.of());
         }
@@ -137,7 +137,8 @@ public record Handover(
                 oldGuard.isDeclared(),
                 reads,
                 oldGuard.wasAdmitted(),
-                oldGuard.qcow2DiskNumbers(), oldGuard.addedDiskNumbers());
+                oldGuard.qcow2DiskNumbers(),
+                oldGuard.addedDiskNumbers());
         return new Handover(logIndex, serverName, status, diskNumbers, instances, targets, newGuard);
     }
 
@@ -151,7 +152,8 @@ public record Handover(
                         .toList(),
                 oldGuard.wasAdmitted(),
                 Stream.concat(oldGuard.qcow2DiskNumbers().stream(), Stream.of(diskNumber))
-                        .toList(), oldGuard.addedDiskNumbers());
+                        .toList(),
+                oldGuard.addedDiskNumbers());
         return new Handover(logIndex, serverName, status, diskNumbers, instances, targets, newGuard);
     }
 
@@ -165,7 +167,9 @@ public record Handover(
                 oldGuard.reads(),
                 oldGuard.wasAdmitted(),
                 oldGuard.qcow2DiskNumbers(),
-                serverDiskNumbers.stream().filter(number -> !requiredNumbers.contains(number)).toList());
+                serverDiskNumbers.stream()
+                        .filter(number -> !requiredNumbers.contains(number))
+                        .toList());
         return new Handover(logIndex, serverName, status, serverDiskNumbers, instances, targets, newGuard);
     }
 

@@ -147,7 +147,8 @@ public final class Handovers {
         return handover.guard() != null
                 && (Objects.equals(handover.guard().instanceNumber(), claim.instanceNumber())
                         || handover.diskNumbers().stream()
-                                .anyMatch(number -> number != claim.diskNumber() && owners.isOwner(number, claim.instanceNumber())));
+                                .anyMatch(number -> number != claim.diskNumber()
+                                        && owners.isOwner(number, claim.instanceNumber())));
     }
 
     void recordSpecChange(long index, @Nullable Layout previousLayout, @Nullable Layout layout, DiskOwners owners) {
@@ -163,7 +164,9 @@ public final class Handovers {
             if (layout != null && server != null && keepsExternalDisks(handover, previous, server)) {
                 handovers.put(
                         name,
-                        handover.extendToDisks(server.listDiskNames().stream().map(layout.diskNames()::indexOf).toList()));
+                        handover.extendToDisks(server.listDiskNames().stream()
+                                .map(layout.diskNames()::indexOf)
+                                .toList()));
                 continue;
             }
             cancelIfPending(index, handover, "the server's definition has changed", owners);
@@ -180,8 +183,7 @@ public final class Handovers {
     }
 
     /** An external hypervisor does not notice a cancellation, and would complete its migration to a fenced target. */
-    private static boolean keepsExternalDisks(
-            Handover handover, @Nullable ServerSpec previous, ServerSpec server) {
+    private static boolean keepsExternalDisks(Handover handover, @Nullable ServerSpec previous, ServerSpec server) {
         return handover.guard() != null
                 && previous != null
                 && server.driver() == null

@@ -174,6 +174,14 @@ public final class RequestTable {
                 .orElse(null);
     }
 
+    /** Returns the latest takeover that has not acted, or null. */
+    public @Nullable Entry findAbortedTakeover() {
+        return entries.values().stream()
+                .filter(entry -> !entry.hasActed() && entry.action() == JobAction.TAKEOVER)
+                .reduce((_, later) -> later)
+                .orElse(null);
+    }
+
     /** Lists the releases, deletions and failovers that wait for the peer. */
     public List<Entry> listRunningReleases() {
         return entries.values().stream()

@@ -21,6 +21,7 @@ import javax.xml.transform.TransformerException;
 import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.dom.DOMSource;
 import javax.xml.transform.stream.StreamResult;
+import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Document;
 import org.w3c.dom.Element;
 import org.w3c.dom.Node;
@@ -119,17 +120,49 @@ public record LibvirtTemplate(String xml) {
         return formatXml(document);
     }
 
-    /** The boot device "hd", which is the default, would give the first index to a disk of the template. A floppy keeps the others' positions. */
+    /** The boot device "hd", which is the default, would give the first index to a disk of the template. An absent floppy keeps the others' positions. */
     private static void excludeTemplateDisksFromBoot(Element domain) {
         boolean hasBootOrder = domain.getElementsByTagName("boot").getLength() > 0;
         for (Element system : listChildren(domain, "os")) {
             if (!hasBootOrder) {
                 replaceChild(system, "boot", "").setAttribute("dev", "hd");
             }
-            listChildren(system, "boot").stream()
-                    .filter(boot -> boot.getAttribute("dev").equals("hd"))
-                    .forEach(boot -> boot.setAttribute("dev", "fd"));
+            List<Element> boots = listChildren(system, "boot");
+            if (findBootDevice(domain, "fd") == null) {
+                boots.stream()
+                        .filter(boot -> boot.getAttribute("dev").equals("hd"))
+                        .forEach(boot -> boot.setAttribute("dev", "fd"));
+            } else if (!boots.isEmpty()) {
+                moveBootOrderToDevices(
+                        domain,
+                        boots.stream().map(boot -> boot.getAttribute("dev")).toList());
+                boots.forEach(system::removeChild);
+            }
         }
+    }
+
+    /** libvirt adds the default boot device unless a device has an order, so an unlisted floppy comes after the server's disk. */
+    private static void moveBootOrderToDevices(Element domain, List<String> bootDevices) {
+        for (String bootDevice : List.of("fd", "cdrom", "network")) {
+            Element device = findBootDevice(domain, bootDevice);
+            int order = bootDevices.indexOf(bootDevice) + 1;
+            if (order == 0 && bootDevice.equals("fd")) {
+                order = bootDevices.size() + (bootDevices.contains("hd") ? 1 : 2);
+            }
+            if (device != null && order > 0) {
+                replaceChild(device, "boot", "").setAttribute("order", Integer.toString(order));
+            }
+        }
+    }
+
+    /** Returns the device that libvirt selects for {@code <boot dev>}, or null. */
+    private static @Nullable Element findBootDevice(Element domain, String bootDevice) {
+        boolean isNetwork = bootDevice.equals("network");
+        String diskType = bootDevice.equals("fd") ? "floppy" : bootDevice;
+        return listDevices(domain, isNetwork ? "interface" : "disk").stream()
+                .filter(device -> isNetwork || device.getAttribute("device").equals(diskType))
+                .findFirst()
+                .orElse(null);
     }
 
     private static UUID deriveId(String text) {

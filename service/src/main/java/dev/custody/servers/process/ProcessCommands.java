@@ -35,7 +35,7 @@ public final class ProcessCommands implements HostCommands {
     /** Runs its arguments, and kills its process group at the end of stdin, which is when the node has died. */
     private static final String HOOK_SUPERVISOR_SCRIPT = """
             exec 3<&0 </dev/null
-            { read -r -u 3; kill -KILL 0; } &
+            { TMOUT=0 read -r -u 3; kill -KILL 0; } &
             disown
             (exec -- "$@" 3<&-)
             exit_code=$?
@@ -117,6 +117,12 @@ public final class ProcessCommands implements HostCommands {
     }
 
     @Override
+    public Duration getHookTimeout(String hookName) {
+        CommandDefinition hook = hooks.get().get(hookName);
+        return hook == null ? Duration.ZERO : hook.timeout();
+    }
+
+    @Override
     public CompletableFuture<Optional<String>> runHook(String hookName, Event event) {
         CommandDefinition hook = hooks.get().get(hookName);
         return hook == null
@@ -131,7 +137,7 @@ public final class ProcessCommands implements HostCommands {
     }
 
     /** A run that outlasts its primary could undo a later one. timeout(1) leads a new process group, and kills it even if this node is paused. */
-    private static ProcessBuilder createHookBuilder(CommandDefinition hook) {
+    static ProcessBuilder createHookBuilder(CommandDefinition hook) {
         String timeoutSeconds = BigDecimal.valueOf(hook.timeout().toMillis(), 3).toPlainString();
         List<String> command = new ArrayList<>(List.of(
                 "timeout", "--signal=KILL", timeoutSeconds, "bash", "-c", HOOK_SUPERVISOR_SCRIPT, "custody-hook"));

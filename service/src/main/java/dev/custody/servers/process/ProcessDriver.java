@@ -315,6 +315,7 @@ public final class ProcessDriver implements ServerDriver {
     /** A host's shutdown makes each instance {@code EXITING} in its turn, which has it stopped, even if its monitor does not answer. */
     @Override
     public State inspectInstance(ServerInstance instance) throws IOException {
+        lastStopGraces.put(instance.driverName(), getStopGrace(instance.driverName()));
         if (!shutdown.isInProgress()
                 || !shutdownOrder.tryBeginStop(
                         instance,
@@ -386,7 +387,7 @@ public final class ProcessDriver implements ServerDriver {
         List<ProcessStatus> processes = listProcesses(instance);
         try {
             // The marker comes first, because the command that reads it waits only for the processes.
-            if (!processes.isEmpty() && shutdown.isInProgress()) {
+            if (!processes.isEmpty() && shutdown.isInProgress() && !isMigrating(instance)) {
                 shutdown.recordKill(instance);
             }
         } finally {
@@ -397,6 +398,12 @@ public final class ProcessDriver implements ServerDriver {
     @Override
     public ServerLogs readLogs(String groupName, String serverName) throws IOException {
         return store.readLogs(groupName, serverName);
+    }
+
+    /** Of a migration's two machines, only the one that does not continue the guest is killed before it has resumed. */
+    private boolean isMigrating(ServerInstance instance) throws IOException {
+        QemuMonitor monitor = findMonitor(getRecord(instance));
+        return monitor != null && new QemuMigration(monitor).readIndex() != null;
     }
 
     private boolean hasQemuDefinition(ServerInstance instance) {

@@ -76,8 +76,11 @@ record QemuMigration(QemuMonitor monitor) {
                     .formatted(status, migration.path("error-desc").asText())
                     .strip());
         }
-        // The target would resume a guest that an operator has paused. A target is paused once its transfer has completed.
-        if (migration.has("ram") && !status.equals("completed") && monitor.queryStatus().equals("paused")) {
+        // The target would resume a guest that an operator has paused. A target is paused once its transfer has
+        // completed.
+        if (migration.has("ram")
+                && !status.equals("completed")
+                && monitor.queryStatus().equals("paused")) {
             throw new IOException("the guest was paused through its monitor");
         }
         return status.equals("completed");

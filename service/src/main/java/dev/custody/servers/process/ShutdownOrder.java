@@ -67,9 +67,16 @@ final class ShutdownOrder {
             return otherOrder.bootOrders().getOrDefault(other.serverName(), Integer.MAX_VALUE)
                     > otherOrder.bootOrders().getOrDefault(instance.serverName(), Integer.MAX_VALUE);
         }
+        Set<String> dependencies = listAllDependencies(instance.groupName());
+        Set<String> otherDependencies = listAllDependencies(other.groupName());
         // Concurrent applies can form a cycle, whose groups stop together.
-        return otherOrder.startAfter().contains(instance.groupName())
-                && !listAllDependencies(instance.groupName()).contains(other.groupName());
+        if (dependencies.contains(other.groupName())) {
+            return false;
+        }
+        // A dependency without a server on this host has unknown dependencies, which may include any group.
+        return otherDependencies.contains(instance.groupName())
+                || (!ordersByGroup.keySet().containsAll(otherDependencies)
+                        && ordersByGroup.keySet().containsAll(dependencies));
     }
 
     private Set<String> listAllDependencies(String groupName) {

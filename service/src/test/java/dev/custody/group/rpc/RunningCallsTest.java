@@ -37,6 +37,15 @@ final class RunningCallsTest {
                 .isTrue();
     }
 
+    @Test
+    void admitsAReadWhileWritesAwaitAdmission() {
+        var attachment = new Attachment(0, 512, 0, null);
+        fillLimit(new GroupRequest.AwaitAdmission(attachment, true));
+
+        assertThat(admitCall(new GroupRequest.AwaitAdmission(attachment, false)))
+                .isTrue();
+    }
+
     private void fillLimit(GroupRequest<?> request) {
         for (int index = 0; index < 32; index++) {
             admitCall(request);

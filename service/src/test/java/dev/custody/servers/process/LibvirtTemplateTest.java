@@ -83,6 +83,29 @@ class LibvirtTemplateTest {
         assertThat(template.findDiskBootIndex()).isEqualTo(expectedIndex);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        # bootElements                                            | diskBootIndex | expectedOrders
+        ''                                                        | 1             | floppy=2
+        <boot dev="fd"/><boot dev="hd"/>                          | 2             | floppy=1
+        <boot dev="cdrom"/><boot dev="hd"/><boot dev="network"/>  | 2             | floppy=4 cdrom=1 interface=3
+        """)
+    void givesAFloppyAnotherBootIndexThanTheServersDisk(String bootElements, int diskBootIndex, String expectedOrders) {
+        var template = new LibvirtTemplate(
+                "<domain><os>%s</os><devices><disk/><disk device='floppy'/><disk device='cdrom'/><interface/></devices></domain>"
+                        .formatted(bootElements));
+
+        String domain = template.createDomain(createInstance("db"), MACHINE, List.of());
+
+        assertThat(template.findDiskBootIndex()).isEqualTo(diskBootIndex);
+        assertThat(domain).doesNotContain("<boot dev");
+        assertThat(Pattern.compile("(\\w+)\"?><boot order=\"(\\d+)")
+                        .matcher(domain)
+                        .results()
+                        .map(match -> match.group(1) + "=" + match.group(2)))
+                .containsExactly(expectedOrders.split(" ", -1));
+    }
+
     private static List<String> listIdentifiers(String serverName) {
         return Pattern.compile("<uuid>[^<]+|\"02(:[0-9a-f]{2}){5}\"")
                 .matcher(TEMPLATE.createDomain(createInstance(serverName), MACHINE, List.of()))

@@ -76,6 +76,15 @@ class ProcessCommandsTest {
         }
     }
 
+    @Test
+    void hookOutlastsTheReadTimeoutOfItsEnvironment() throws Exception {
+        ProcessBuilder builder = ProcessCommands.createHookBuilder(
+                new CommandDefinition(List.of("sh", "-c", "sleep 2; test $TMOUT = 1"), Duration.ofMinutes(1)));
+        builder.environment().put("TMOUT", "1");
+
+        assertThat(builder.start().waitFor()).isZero();
+    }
+
     /** Runs a hook that sends a signal to this process. The arguments are the directory, the signal's name and the timeout. */
     static final class HookNode {
         static void main(String[] arguments) {

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -410,6 +411,39 @@ class ProcessDriverTest {
         assertThat(driver.inspectInstance(instance)).isEqualTo(State.EXITING);
         assertThat(shutdown.wasKilled("orders", "app")).isTrue();
         assertThat(shutdown.wasKilled("orders", "db")).isFalse();
+    }
+
+    @Test
+    void shutdownDoesNotNameAMigrationsTargetAsKilled() throws IOException {
+        Files.createFile(dataDirectory.resolve("identity.json"));
+        var definition = new ProcessDefinition(DriverType.QEMU, List.of("sh", "-c", "sleep 60"), Duration.ofSeconds(1));
+        ProcessDriver driver =
+                ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", null, () -> Map.of("test", definition));
+        driver.startIncomingInstance(instance, new ServerSpec("db", 1, "test", Map.of(), Map.of(), List.of()), 5);
+        var shutdown = new HostShutdown(dataDirectory);
+        shutdown.beginShutdown();
+
+        await().until(() -> {
+            driver.killInstance(instance);
+            return driver.inspectInstance(instance) == State.EXITED;
+        });
+
+        assertThat(shutdown.wasKilled("orders", "db")).isFalse();
+    }
+
+    @Test
+    void keepsARaisedStopGraceAfterItsDriverWasRemoved() throws IOException {
+        Map<String, ProcessDefinition> definitions = new HashMap<>();
+        List<String> command = List.of("sleep", "60");
+        definitions.put("test", new ProcessDefinition(DriverType.PROCESS, command, Duration.ofSeconds(1)));
+        ProcessDriver driver = ProcessDriver.open(dataDirectory, "north", "nbd://127.0.0.1:1", null, () -> definitions);
+        driver.startInstance(instance, createServer(Map.of()));
+        definitions.put("test", new ProcessDefinition(DriverType.PROCESS, command, Duration.ofMinutes(7)));
+        waitForState(driver, State.RUNNING);
+
+        definitions.clear();
+
+        assertThat(driver.getStopGrace("test")).isEqualTo(Duration.ofMinutes(7));
     }
 
     @Test

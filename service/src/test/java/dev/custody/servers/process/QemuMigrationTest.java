@@ -17,7 +17,8 @@ class QemuMigrationTest {
     /** The target accepts the connection and reads nothing, so the transfer stays active. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void sourceThatAnOperatorPausesFailsItsTransferAndStaysPaused(boolean isPaused, @TempDir Path directory) throws Exception {
+    void sourceThatAnOperatorPausesFailsItsTransferAndStaysPaused(boolean isPaused, @TempDir Path directory)
+            throws Exception {
         var monitor = new QemuMonitor(directory.resolve("qmp"));
         var migration = new QemuMigration(monitor);
         Process machine = new ProcessBuilder(
@@ -33,7 +34,8 @@ class QemuMigrationTest {
             migration.writeIndex(5);
             monitor.runCommand("migrate-set-parameters", Map.of("max-bandwidth", 1_000, "downtime-limit", 1));
             monitor.runCommand("migrate", Map.of("uri", "tcp:127.0.0.1:" + target.getLocalPort()));
-            await().until(() -> monitor.runCommand("query-migrate").path("status").asText().equals("active"));
+            await().until(() ->
+                    monitor.runCommand("query-migrate").path("status").asText().equals("active"));
             assertThat(migration.isMemoryTransferred()).isFalse();
 
             if (isPaused) {

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShutdownOrderTest {
     private static final Duration STOP_GRACE = Duration.ofSeconds(30);
@@ -29,6 +32,38 @@ class ShutdownOrderTest {
         assertThat(listStoppingInstances()).containsExactly(web);
         elapsedTime = STOP_GRACE.plusSeconds(10);
         assertThat(listStoppingInstances()).containsExactly(database, web);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followsAChainThroughAGroupWithoutAnInstanceOnThisHost(boolean isKnown) {
+        setDependencies("db");
+        if (isKnown) {
+            setDependencies("orders", "db");
+        }
+        setDependencies("web", "orders");
+
+        assertThat(listStoppingInstances()).containsExactly(web);
+    }
+
+    @Test
+    void stopsUnrelatedGroupsTogether() {
+        setDependencies("db");
+        setDependencies("web");
+
+        assertThat(listStoppingInstances()).containsExactly(database, web);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a host knows only the dependencies of its own groups",
+            withExceptions = AssertionError.class)
+    void followsAChainThatLeavesThisHostTwice() {
+        setDependencies("db", "directory");
+        // The group orders, on another host, starts after db.
+        setDependencies("web", "orders");
+
+        assertThat(listStoppingInstances()).containsExactly(web);
     }
 
     @Test
