@@ -1,13 +1,21 @@
-# An image replaces the only intact copies of a block (open)
+# An image replaced the only intact copies of a block
 
 Found by the model that fixed [the discard of such a copy](discard-deletes-only-intact-block.md), from a model tester's lead. `image_replaces_only_intact_block` is that bug's script with a group of 64 MiB, so that images fit, and with bits flipped on the primary only.
-After a restart with both followers rolled back by one write, the group serves, but no node has the two flipped blocks, which both followers had intact. 0.4.0 does the same. It takes three disk faults.
+After a restart with both followers rolled back by one write, the group served, but no node had the two flipped blocks, which both followers had intact. 0.4.0 does the same. It takes three disk faults.
 
-**Cause (read, not traced).** A follower that trails and is receiving an image refuses a `RepairRequest`. The primary then counts the block as lost, and `Primary.startExport` lets a lost block pass into images that replace nonempty copies.
+**Cause.** A follower that trails and is receiving an image refuses a `RepairRequest`. The primary then counts the block as lost, and images carry it over nonempty copies.
 
-**No fix was attempted.** Withholding the image keeps the block, but leaves the group down, and an operator then needs a way out that `status` names.
-Repairing from the outdated copy needs proof that the block has not changed since, which a CRC32C does not give.
+**Fix.** The receiver looks for each lost block in its old copy (`LostBlockSearch`). Equal CRC32C values prove nothing, so it takes its own block only with one of three proofs:
 
-**Test.** `RepairOnHalfFullVolumesTest.keepsAnIntactCopyOfABlockIfTheRolledBackDisksHaveSpace`, expected to fail.
+- The sender's tracked changes show no write since the receiver's index. Rolled-back disks have no such history, because all replicas were in sync.
+- The block matches the second checksum of the sender's base, which the chunk now carries.
+- The block differs from the damaged bytes in one byte. Two versions with one CRC32C differ in several.
 
-**Cost.** None yet.
+If its block is intact without a proof, or [unreadable](image-replaces-unread-block.md), it refuses the image, and `status` names it with the way out. After an image, the primary forgets that replica's refusals and asks again, so it is repaired too.
+
+**Rejected.** Answering a `RepairRequest` from the outdated copy: one in-sync peer's refusal makes the block lost before that answer arrives.
+
+**Tests.** `RepairOnHalfFullVolumesTest.keepsAnIntactCopyOfABlockIfTheRolledBackDisksHaveSpace`, which had been expected to fail, and now also reads the block. `LostBlockSearchTest` has each proof, and earlier versions with equal checksums.
+
+**Cost.** A replica that refuses stays out of sync until the block is overwritten or the node is drained or wiped. If it is the only second copy, the group waits. An earlier version with an equal CRC32C causes that too, if the lost block is outside a base.
+If the sender's damage is in the checksum itself and not in the data, the receiver takes its block for another version, and replaces it as before.

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param remainingBytes an estimate, without the writes that are yet to come
  * @param remainingSeconds null while nothing arrives
+ * @param mayHoldLostBlock whether the replica refuses its image, which has lost a block that the replica may have intact
  */
 public record RepairProgress(
         @Wire(1) String node,
@@ -14,7 +15,8 @@ public record RepairProgress(
         @Wire(3) long copiedBytes,
         @Wire(4) long remainingBytes,
         @Wire(5) long bytesPerSecond,
-        @Wire(6) @Nullable Double remainingSeconds) {
+        @Wire(6) @Nullable Double remainingSeconds,
+        @Wire(7) boolean mayHoldLostBlock) {
     public enum Phase {
         @Wire(1)
         WAITING_FOR_SPACE,

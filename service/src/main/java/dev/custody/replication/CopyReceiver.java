@@ -119,6 +119,11 @@ final class CopyReceiver {
                 || context.getTickCount() - lastMessageTick > IDLE_TIMEOUT_TICKS;
     }
 
+    /** See {@link ReplicaImport#mayHoldLostBlock}. */
+    boolean mayHoldLostBlock() {
+        return replicaImport != null && replicaImport.mayHoldLostBlock();
+    }
+
     void close() {
         permit.release();
         releaseSpace(reservedBytes);

@@ -58,6 +58,7 @@ final class CopySender {
     private boolean cancelled;
     private boolean hasSentLastChunk;
     private long lastSendTick;
+    private long exportStartTick;
 
     CopySender(ReplicationContext context, Primary primary, NodeId followerNode, Plan plan) {
         this.context = context;
@@ -93,6 +94,10 @@ final class CopySender {
 
     boolean hasStarted() {
         return export != null;
+    }
+
+    long countSendingTicks() {
+        return hasStarted() ? context.getTickCount() - exportStartTick : 0;
     }
 
     long estimateRemainingBytes() {
@@ -163,6 +168,7 @@ final class CopySender {
     }
 
     private void startExport() {
+        exportStartTick = context.getTickCount();
         export = primary.startExport(
                 plan.isIncremental()
                         ? bases.stream().filter(CopyBasis::coversAllAddresses).toList()

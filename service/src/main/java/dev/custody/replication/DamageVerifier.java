@@ -18,6 +18,9 @@ final class DamageVerifier {
     /** The pause is at least this many times the duration of a verification. */
     private static final int PAUSE_RATIO = 4;
 
+    /** Too many repairs at once would mark the copy as damaged. */
+    private static final int MAX_RECHECKED_BLOCK_COUNT = 4;
+
     private static final int MAX_READ_BYTES = 1 << 20;
     private static final long NO_DAMAGE = -1;
 
@@ -65,6 +68,10 @@ final class DamageVerifier {
                 List<AddressRange> intactRanges = AddressRange.subtractRanges(ranges, damagedRanges);
                 copy.unmarkRanges(intactRanges);
                 intactRanges.forEach(getLostBlocks()::removeAddresses);
+                // Each failed read asks the peers again, before a move or a discard deletes the only intact copy.
+                getLostBlocks()
+                        .listDoubtfulBlocks(replica.getRepairer().listCurrentPeers(), MAX_RECHECKED_BLOCK_COUNT)
+                        .forEach(copy.getStore()::scrubRange);
             }
             finishVerification();
         });

@@ -48,6 +48,9 @@ final class Follower implements Role {
     private long damageReportEndTick;
     private @Nullable CopyReceiver copyReceiver;
 
+    /** Whether this session's import has ended for {@link ReplicaImport#mayHoldLostBlock}. */
+    private boolean mayHoldLostBlock;
+
     Follower(ReplicationContext context, Replica replica, NodeId primaryNode, long sessionId, long matchIndex) {
         this.context = context;
         this.replica = replica;
@@ -79,6 +82,7 @@ final class Follower implements Role {
             abortImport();
             payloads.discardAllPayloads();
             sessionId = message.sessionId();
+            mayHoldLostBlock = false;
             // An aborted import never resumes within its session, so delayed chunks cannot replace the copy.
             if (message instanceof CopyOffer offer) {
                 commitSharedEntries(offer);
@@ -150,6 +154,7 @@ final class Follower implements Role {
 
     void abortImport() {
         if (copyReceiver != null) {
+            mayHoldLostBlock = copyReceiver.mayHoldLostBlock();
             copyReceiver.close();
             copyReceiver = null;
         }
@@ -257,7 +262,8 @@ final class Follower implements Role {
                 copy.isDamaged(),
                 copy.getStore().getStaging().getStagedBytes(),
                 copy.countDamagedBlocks(),
-                copy.listKnownRanges());
+                copy.listKnownRanges(),
+                mayHoldLostBlock);
         context.outbox().send(primaryNode, rejection);
     }
 

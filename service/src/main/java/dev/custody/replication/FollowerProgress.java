@@ -38,6 +38,9 @@ final class FollowerProgress {
     /** The pause after a damaged primary has failed to send ranges. */
     private static final int RANGE_RETRY_TICKS = 40;
 
+    /** The least pause after a follower has refused an image. It is also at least four times as long as that attempt. */
+    private static final int REFUSED_COPY_RETRY_TICKS = 40;
+
     /** For this long, a follower whose damage is unknown counts as a source of every range. */
     private static final int FIRST_REPLY_TICKS = 8;
 
@@ -80,6 +83,11 @@ final class FollowerProgress {
     private boolean isReceivingRanges;
 
     private long nextRangeCopyTick;
+
+    /** See {@link RejectSession#mayHoldLostBlock}. It refers to the last image that has ended. */
+    private boolean mayHoldLostBlock;
+
+    private long nextCopyTick;
 
     /** Changes replace the log only while each round halves it. After that the {@link #pacer} ensures the end. */
     private long maxAvoidedLogBytes = Long.MAX_VALUE;
@@ -154,7 +162,8 @@ final class FollowerProgress {
 
     /** Starts a copy of the damaged ranges that the damaged primary has intact, and returns whether there are any. */
     boolean tryStartRangeCopy() {
-        isReceivingRanges = context.getTickCount() >= nextRangeCopyTick && hasRepairableRanges();
+        isReceivingRanges =
+                context.getTickCount() >= Math.max(nextRangeCopyTick, nextCopyTick) && hasRepairableRanges();
         // An earlier copy may have found the changes untracked. Those since the member leaves the set are tracked.
         isReplicaUnusable &= !isReceivingRanges;
         return isReceivingRanges;
@@ -215,7 +224,8 @@ final class FollowerProgress {
         return meter.describeProgress(
                 node.name(),
                 findRepairPhase(),
-                copySender == null ? remainingBytes : copySender.estimateRemainingBytes());
+                copySender == null ? remainingBytes : copySender.estimateRemainingBytes(),
+                mayHoldLostBlock && needsCopy());
     }
 
     private RepairProgress.Phase findRepairPhase() {
@@ -264,6 +274,7 @@ final class FollowerProgress {
             }
             hasReportedDamageInSession = ack.damaged();
             damaged = ack.damaged();
+            mayHoldLostBlock &= damaged;
             damagedBlockCount = ack.damagedBlockCount();
             damagedRanges = ack.damagedRanges();
             long previousIndex = getMatchIndex();
@@ -322,7 +333,11 @@ final class FollowerProgress {
             }
         } else if (needsCopy() && !primary.isRequired(node)) {
             // A copy discards the follower's log, so the placement must first stop vouching for it.
-            startCopy();
+            if (context.getTickCount() >= nextCopyTick) {
+                startCopy();
+            } else if (logSender != null) {
+                logSender.probeIfIdle();
+            }
         } else if (logSender == null
                 || logSender.isBehindRetainedLog()
                 || (logSender.hasFailed() && !primary.getCopy().isDamaged())) {
@@ -373,7 +388,25 @@ final class FollowerProgress {
         }
     }
 
+    private void recordEndOfCopy(CopySender sender, RejectSession rejection) {
+        mayHoldLostBlock = rejection.mayHoldLostBlock();
+        if (mayHoldLostBlock) {
+            LOG.warn(
+                    "groupId={}: the replica on node={} stays out of sync, because it may have a block intact that its image has lost",
+                    primary.getGroupId(),
+                    node.name());
+            nextCopyTick = context.getTickCount() + Math.max(REFUSED_COPY_RETRY_TICKS, 4 * sender.countSendingTicks());
+            copyPacer = null;
+            close();
+        } else if (sender.hasSentLastChunk()) {
+            primary.getLostBlocks().removeRefusals(node);
+        }
+    }
+
     private void handleRejection(RejectSession rejection) {
+        if (copySender != null) {
+            recordEndOfCopy(copySender, rejection);
+        }
         long previousIndex = Math.min(rejection.hintIndex(), log.getLastIndex());
         while (previousIndex >= log.getFirstIndex() - 1 && log.getTerm(previousIndex) > rejection.hintTerm()) {
             previousIndex--;
@@ -507,6 +540,9 @@ final class FollowerProgress {
 
     private boolean isDiscardDue() {
         long elapsedTicks = context.getTickCount() - Math.max(waitStartTick, lastDiscardTick);
+        if (mayHoldLostBlock) {
+            return false;
+        }
         return primary.getFollowers().isCopyDispensable(node)
                 ? elapsedTicks >= DISCARD_INTERVAL_TICKS
                 : elapsedTicks >= STALLED_DISCARD_DELAY_TICKS

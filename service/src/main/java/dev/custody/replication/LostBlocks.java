@@ -5,6 +5,7 @@ import dev.custody.storage.AddressRange;
 import dev.custody.storage.CorruptDataException.DamagedBlocks;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -37,7 +38,7 @@ final class LostBlocks {
         if (losses.size() == MAX_LAYER_COUNT) {
             losses.removeFirst();
         }
-        losses.add(new Loss(range.layerId(), Set.copyOf(refusingPeers), isUnreadOnPeer));
+        losses.add(new Loss(range.layerId(), new HashSet<>(refusingPeers), isUnreadOnPeer));
         return true;
     }
 
@@ -71,6 +72,24 @@ final class LostBlocks {
                         .map(address -> new AddressRange(address, address + 1))
                         .toList(),
                 List.of());
+    }
+
+    /** Called when {@code peer} has installed an image. It refused every request meanwhile, and may have kept its own blocks. */
+    void removeRefusals(NodeId peer) {
+        lossesByAddress
+                .values()
+                .forEach(losses -> losses.forEach(loss -> loss.refusingPeers().remove(peer)));
+    }
+
+    /** Lists the blocks that one of {@code peers} may supply, because it has not refused them, or a peer's read had failed. */
+    List<AddressRange> listDoubtfulBlocks(List<NodeId> peers, int maxBlockCount) {
+        return lossesByAddress.entrySet().stream()
+                .filter(entry -> entry.getValue().stream()
+                        .allMatch(loss ->
+                                loss.isUnreadOnPeer() || !loss.refusingPeers().containsAll(peers)))
+                .limit(maxBlockCount)
+                .map(entry -> new AddressRange(entry.getKey(), entry.getKey() + 1))
+                .toList();
     }
 
     void removeAddresses(AddressRange range) {

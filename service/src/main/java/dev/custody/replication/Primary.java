@@ -258,6 +258,10 @@ final class Primary implements Role, ReplicatedLog {
         return copy;
     }
 
+    LostBlocks getLostBlocks() {
+        return replica.getRepairer().getLostBlocks();
+    }
+
     long getTermStartIndex() {
         return termStartIndex;
     }
@@ -290,7 +294,7 @@ final class Primary implements Role, ReplicatedLog {
 
     ReplicaExport startExport(List<CopyBasis> bases) {
         ReplicaExport export = copy.getStore().startExport(bases);
-        export.setLostAddresses(replica.getRepairer().getLostBlocks()::containsAddress);
+        export.setLostAddresses(getLostBlocks()::containsAddress);
         return export;
     }
 

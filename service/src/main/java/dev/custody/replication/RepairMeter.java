@@ -32,12 +32,14 @@ final class RepairMeter {
         copiedBytes += byteCount;
     }
 
-    RepairProgress describeProgress(String nodeName, RepairProgress.Phase phase, long remainingBytes) {
+    RepairProgress describeProgress(
+            String nodeName, RepairProgress.Phase phase, long remainingBytes, boolean mayHoldLostBlock) {
         long nowMillis = loop.getMonotonicMillis();
         long bytesPerSecond = rate.getBytes(nowMillis)
                 * 1000
                 / Math.clamp(nowMillis - startMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
         Double remainingSeconds = bytesPerSecond == 0 ? null : (double) remainingBytes / bytesPerSecond;
-        return new RepairProgress(nodeName, phase, copiedBytes, remainingBytes, bytesPerSecond, remainingSeconds);
+        return new RepairProgress(
+                nodeName, phase, copiedBytes, remainingBytes, bytesPerSecond, remainingSeconds, mayHoldLostBlock);
     }
 }

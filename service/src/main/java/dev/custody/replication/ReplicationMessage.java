@@ -441,6 +441,7 @@ public sealed interface ReplicationMessage extends Message {
      * @param diverged the follower has applied entries that the primary lacks, after an accepted loss of data
      * @param stagedBytes the block data that the follower has from an interrupted copy
      * @param damagedBlockCount see {@link AppendAck}
+     * @param mayHoldLostBlock the follower has refused this session's image, which has lost a block that it may have intact
      */
     @Wire(26)
     record RejectSession(
@@ -453,7 +454,8 @@ public sealed interface ReplicationMessage extends Message {
             @Wire(7) boolean damaged,
             @Wire(8) long stagedBytes,
             @Wire(15) long damagedBlockCount,
-            @Wire(20) List<AddressRange> damagedRanges)
+            @Wire(20) List<AddressRange> damagedRanges,
+            @Wire(21) boolean mayHoldLostBlock)
             implements FollowerMessage {}
 
     /**

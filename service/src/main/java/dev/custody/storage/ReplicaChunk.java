@@ -14,6 +14,7 @@ import java.util.List;
  * @param last whether this chunk completes the copy; every export has such a chunk
  * @param unreadableRanges in address order, the ranges for which damage hides the layer's writes
  * @param completedAddress unless 0, the copy has all layers' blocks below this address with this chunk, and none above
+ * @param lostBlocks what the sender knows about the versions of the blocks that fail their checksums
  */
 public record ReplicaChunk(
         @Wire(1) long sequenceNumber,
@@ -23,4 +24,16 @@ public record ReplicaChunk(
         @Wire(5) boolean hasLostBlocks,
         @Wire(6) boolean last,
         @Wire(7) List<DamagedBlocks> unreadableRanges,
-        @Wire(8) long completedAddress) {}
+        @Wire(8) long completedAddress,
+        @Wire(9) List<LostBlock> lostBlocks) {
+    /**
+     * A block that no in-sync replica could supply.
+     *
+     * @param secondChecksum as in a base's checksum file
+     * @param isUnchanged whether the block is that of the layer's origin at the oldest index of the header's basis
+     */
+    public record LostBlock(
+            @Wire(1) long address,
+            @Wire(2) int secondChecksum,
+            @Wire(3) boolean isUnchanged) {}
+}

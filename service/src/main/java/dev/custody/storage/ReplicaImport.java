@@ -27,6 +27,12 @@ public interface ReplicaImport {
     /** Returns whether a chunk had {@link ReplicaChunk#unreadableRanges}. Reads of them fail in the copy too. */
     boolean hasUnreadableRanges();
 
+    /**
+     * Returns whether the import has aborted itself, because the replica may have an intact copy of a block that a chunk has lost.
+     * If the replica can read that copy and prove its version, the import takes it instead.
+     */
+    boolean mayHoldLostBlock();
+
     /** Discards the chunks after the last saved position, and drops pending callbacks. It does nothing after {@link #install} or a previous call. */
     void abort();
 

@@ -1343,6 +1343,9 @@ components:
         remaining_bytes: {description: 'An estimate, without future writes', type: integer, format: int64}
         bytes_per_second: {description: The mean of the last 10 s, type: integer, format: int64}
         remaining_seconds: {description: Null while nothing arrives, type: [number, 'null']}
+        may_hold_lost_block:
+          description: The replica is not replaced, because it may have the only intact copy of a block
+          type: boolean
     RepairProgress.Phase:
       type: string
       enum: [waiting_for_space, queued, copying, catching_up]

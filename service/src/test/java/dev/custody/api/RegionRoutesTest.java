@@ -34,7 +34,7 @@ class RegionRoutesTest {
     @Test
     void addsRepairsToMissingReplicas() {
         api.createGroups("a");
-        var repair = new RepairProgress("north-1", RepairProgress.Phase.COPYING, 100, 300, 10, 30.0);
+        var repair = new RepairProgress("north-1", RepairProgress.Phase.COPYING, 100, 300, 10, 30.0, false);
         var entry = new MissingReplica("a", 2, List.of("north-1"), List.of());
         api.region.getGroup("a").repairs = List.of(repair);
         api.monitor.missingReplicas = List.of(entry);

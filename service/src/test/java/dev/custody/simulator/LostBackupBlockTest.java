@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two adjacent blocks of north's backup are damaged on its replicas. */
 @ParameterizedClass
@@ -312,7 +311,6 @@ final class LostBackupBlockTest {
 
     /** Its repair of the block before, which shares the sector, ends in an image of that range. */
     @Test
-    @ExpectedToFail(value = "the image has the damaged block of its source", withExceptions = AssertionError.class)
     void imageDoesNotReplaceOnlyIntactBlockDuringItsReadErrors() {
         failReadsOfIntactReplicas(List.of(pair.findPrimary(north)));
 
@@ -320,6 +318,26 @@ final class LostBackupBlockTest {
         pair.scheduler.runFor(OUTAGE_DURATION.multipliedBy(2));
 
         new ModelDisk(north, GROUP_NAME, fixture.backupId, fixture.backupContent).checkAll();
+    }
+
+    @Test
+    void reportsReplicaThatMayHoldLostBlockUntilItsDiskIsReplaced() {
+        SimulatedNode holder = pair.findPrimary(north);
+        damageBlocks(pair.listFollowers(north));
+        StoredBlocks.breakBlock(
+                holder, Arrays.copyOfRange(fixture.backupContent, LOST_OFFSET, LOST_OFFSET + BLOCK_BYTES));
+        north.awaitReply(
+                GROUP_NAME, new GroupRequest.ReadAllocated(attachDisk(north, GROUP_NAME, fixture.backupId), 0));
+        pair.scheduler.runFor(OUTAGE_DURATION.multipliedBy(2));
+
+        assertThat(north.awaitReply(GROUP_NAME, new GroupRequest.ListRepairs()).repairs())
+                .singleElement()
+                .matches(repair -> repair.node().equals(holder.getName()) && repair.mayHoldLostBlock());
+
+        holder.crash();
+        holder.wipeDisk();
+        holder.start();
+        north.awaitFullReplication();
     }
 
     private void failReadsOfIntactReplicas(boolean areAllIntact) {

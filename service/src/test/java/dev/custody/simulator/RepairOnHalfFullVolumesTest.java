@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North's volumes hold one copy of the group, and have space for only half of a second. */
 final class RepairOnHalfFullVolumesTest {
@@ -150,9 +149,6 @@ final class RepairOnHalfFullVolumesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an image with a lost block replaces outdated copies that have the block intact",
-            withExceptions = AssertionError.class)
     void keepsAnIntactCopyOfABlockIfTheRolledBackDisksHaveSpace() {
         SimulatedNode primary = pair.findPrimary(pair.north);
         restartWithRolledBackFollowers(3 * capacityBytes);
@@ -161,7 +157,9 @@ final class RepairOnHalfFullVolumesTest {
 
         pair.scheduler.runFor(Duration.ofMinutes(3));
 
-        assertThat(pair.north.region().listNodes()).anyMatch(node -> StoredBlocks.containsBlock(node, block));
+        assertThat(pair.north.region().listNodes()).allMatch(node -> StoredBlocks.containsBlock(node, block));
+        new ModelDisk(pair.north, PairFixture.GROUP_NAME, null, disk.copyContent())
+                .checkRange(DISK_BYTES / 2, BLOCK_BYTES);
     }
 
     private byte[] copyBlock(int offset) {

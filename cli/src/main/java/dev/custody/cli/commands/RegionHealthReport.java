@@ -13,6 +13,7 @@ import dev.custody.api.model.MissingReplica;
 import dev.custody.api.model.RegionStatus;
 import dev.custody.model.NameLists;
 import dev.custody.model.RepairProgress;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,7 @@ final class RegionHealthReport {
                                                 .toList()))));
         return text
                 + formatGroupsWithoutSpace(regionName, missingReplicas)
+                + formatHoldersOfLostBlocks(regionName, missingReplicas)
                 + RepairTable.formatRegion(regionName, missingReplicas);
     }
 
@@ -96,6 +98,22 @@ final class RegionHealthReport {
                                 .distinct()
                                 .sorted()
                                 .toList()));
+    }
+
+    private static String formatHoldersOfLostBlocks(String regionName, List<MissingReplica> missingReplicas) {
+        Map<String, List<String>> groupNamesByNode = new TreeMap<>();
+        missingReplicas.forEach(group -> group.repairs().stream()
+                .filter(RepairProgress::mayHoldLostBlock)
+                .forEach(repair -> groupNamesByNode
+                        .computeIfAbsent(repair.node(), _ -> new ArrayList<>())
+                        .add(group.group())));
+        var text = new StringBuilder();
+        groupNamesByNode.forEach((nodeName, groupNames) -> text.append(
+                ("Node %2$s may have the only intact copy of a block, so it does not rebuild: %3$s. Check its disk.%n"
+                                + "  To give that block up, replace the disk or run: custody node drain %2$s --region %1$s%n")
+                        .formatted(
+                                regionName, nodeName, NameLists.abbreviateNames(groupNames, MAX_NAMED_GROUP_COUNT))));
+        return text.toString();
     }
 
     private static String formatSpace(RegionStatus status) {

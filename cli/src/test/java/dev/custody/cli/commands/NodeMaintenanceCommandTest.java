@@ -72,8 +72,8 @@ class NodeMaintenanceCommandTest {
 
     @Test
     void listsRunningRepairsBeforeQueuedOnes() {
-        var queued = new RepairProgress("n1", RepairProgress.Phase.QUEUED, 0, 1 << 20, 0, null);
-        var running = new RepairProgress("n1", RepairProgress.Phase.COPYING, 1 << 20, 30 << 20, 2 << 20, 15.0);
+        var queued = new RepairProgress("n1", RepairProgress.Phase.QUEUED, 0, 1 << 20, 0, null, false);
+        var running = new RepairProgress("n1", RepairProgress.Phase.COPYING, 1 << 20, 30 << 20, 2 << 20, 15.0, false);
         List<MissingReplica> entries = List.of(
                 new MissingReplica("a", 2, List.of("n1"), List.of(queued)),
                 new MissingReplica("b", 2, List.of("n1"), List.of(running)));
@@ -88,9 +88,23 @@ class NodeMaintenanceCommandTest {
     }
 
     @Test
+    void namesReplicaThatMayHoldLostBlock() {
+        var refused = new RepairProgress("n1", RepairProgress.Phase.QUEUED, 0, 1 << 20, 0, null, true);
+        List<MissingReplica> entries = List.of(new MissingReplica("a", 2, List.of("n1"), List.of(refused)));
+        cluster.north.setHandler(
+                "/v1/nodes",
+                _ -> new NodeList(
+                        "north", new EnsembleHealth(null, List.of()), WitnessStatus.NONE, List.of(), entries));
+
+        assertThat(cluster.runCommand("node list --region north").stdout())
+                .contains("Node n1 may have the only intact copy of a block, so it does not rebuild: a.")
+                .contains("custody node drain n1 --region north");
+    }
+
+    @Test
     void namesGroupsWhoseSecondCopyWaitsForSpace() {
-        var waiting = new RepairProgress("n1", RepairProgress.Phase.WAITING_FOR_SPACE, 0, 1 << 20, 0, null);
-        var running = new RepairProgress("n2", RepairProgress.Phase.COPYING, 1 << 20, 30 << 20, 2 << 20, 15.0);
+        var waiting = new RepairProgress("n1", RepairProgress.Phase.WAITING_FOR_SPACE, 0, 1 << 20, 0, null, false);
+        var running = new RepairProgress("n2", RepairProgress.Phase.COPYING, 1 << 20, 30 << 20, 2 << 20, 15.0, false);
         List<MissingReplica> entries = List.of(
                 new MissingReplica("a", 1, List.of("n1", "n2"), List.of(waiting)),
                 new MissingReplica("b", 1, List.of("n1", "n2"), List.of(waiting, running)),

@@ -138,9 +138,19 @@ final class DiskReplicaExport implements ReplicaExport {
                         hasLostBlocks,
                         isLast,
                         unreadableRanges,
-                        layer.completedAddress()),
+                        layer.completedAddress(),
+                        skipsDamage ? List.of() : describeLostBlocks(layer.layerId(), result.damagedBlocks())),
                 skipsDamage ? List.of() : result.damagedBlocks(),
                 skipsDamage || allowsUnreadBlocks ? List.of() : result.unreadBlocks());
+    }
+
+    private List<ReplicaChunk.LostBlock> describeLostBlocks(long layerId, List<Mapping.Data> damagedBlocks) {
+        return damagedBlocks.stream()
+                .map(block -> new ReplicaChunk.LostBlock(
+                        block.startAddress(),
+                        block.getSecondChecksum(0),
+                        scan.isUnchanged(context, layerId, block.startAddress())))
+                .toList();
     }
 
     private byte[] takeMachineStatePart() {

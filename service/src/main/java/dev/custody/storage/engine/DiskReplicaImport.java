@@ -86,6 +86,7 @@ final class DiskReplicaImport implements ReplicaImport {
     private boolean isWriting;
     private boolean isSyncing;
     private boolean hasUnreadableRanges;
+    private boolean mayHoldLostBlock;
 
     // One background job at a time uses the fields below; the event loop does so only between jobs.
     private final OutputFiles output;
@@ -183,6 +184,11 @@ final class DiskReplicaImport implements ReplicaImport {
     }
 
     @Override
+    public boolean mayHoldLostBlock() {
+        return mayHoldLostBlock;
+    }
+
+    @Override
     public boolean isClosed() {
         return state == State.CLOSED;
     }
@@ -259,8 +265,37 @@ final class DiskReplicaImport implements ReplicaImport {
         PendingChunk next = pendingChunks.peek();
         if (next != null && !(isSyncing && (next.endsRuns() || unsyncedBytes >= SYNC_INTERVAL_BYTES))) {
             isWriting = true;
-            context.loop().runInBackground(() -> tryWriteFiles(next), Runnable::run);
+            if (next.chunk().hasLostBlocks() && group.getAppliedIndex() > 0) {
+                searchLostBlocks(next);
+            } else {
+                startWrite(next, next.chunk().blocks());
+            }
         }
+    }
+
+    private void startWrite(PendingChunk pending, BlockBatch blocks) {
+        context.loop().runInBackground(() -> tryWriteFiles(pending, blocks), Runnable::run);
+    }
+
+    private void searchLostBlocks(PendingChunk pending) {
+        CopyBasis basis = header.basis();
+        boolean isReplicaOldestBasis = extendsReplica()
+                && basis != null
+                && basis.getOldestIndex() == replicaIndex
+                && group.getAppliedIndex() == replicaIndex;
+        var search = new LostBlockSearch(context, group, header, isReplicaOldestBasis, pending.chunk());
+        context.reads()
+                .submitRead(
+                        search::substituteBlocks,
+                        result -> result.ifPresentOrElse(blocks -> startWrite(pending, blocks), this::keepReplica),
+                        _ -> keepReplica());
+    }
+
+    private void keepReplica() {
+        isWriting = false;
+        mayHoldLostBlock = true;
+        state = State.CLOSED;
+        startNextJobs();
     }
 
     private void startSync() {
@@ -280,9 +315,9 @@ final class DiskReplicaImport implements ReplicaImport {
     }
 
     /** Returns the continuation for the event loop. */
-    private Runnable tryWriteFiles(PendingChunk pending) {
+    private Runnable tryWriteFiles(PendingChunk pending, BlockBatch blocks) {
         try {
-            ReplicaChunk chunk = writeFiles(pending);
+            ReplicaChunk chunk = writeFiles(pending, blocks);
             return () -> completeWrite(chunk);
         } catch (CorruptDataException _) {
             return this::abandonCopy;
@@ -300,9 +335,8 @@ final class DiskReplicaImport implements ReplicaImport {
     }
 
     /** Scattered blocks of the root go to a run, which is folded when the disk has time. */
-    private ReplicaChunk writeFiles(PendingChunk pending) {
+    private ReplicaChunk writeFiles(PendingChunk pending, BlockBatch blocks) {
         ReplicaChunk chunk = pending.chunk();
-        BlockBatch blocks = chunk.blocks();
         if (chunk.sequenceNumber() == 0 && heldEndAddress < END_ADDRESS) {
             eraseUnsavedBlocks();
         }

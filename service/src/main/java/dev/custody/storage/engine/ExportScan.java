@@ -6,6 +6,7 @@ import static dev.custody.model.Blocks.END_ADDRESS;
 import dev.custody.storage.AddressRange;
 import dev.custody.storage.CopyBasis;
 import dev.custody.storage.Layers;
+import dev.custody.storage.ReplicaChunk;
 import dev.custody.storage.ReplicaHeader;
 import dev.custody.storage.ReplicaHeader.LayerLink;
 import dev.custody.storage.file.StorageContext;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the blocks of an export. It covers one <em>stripe</em> of addresses in all layers before the next, so that one address
@@ -38,6 +40,11 @@ final class ExportScan {
 
     private final Deque<Range> ranges = new ArrayDeque<>();
     private final Queue<LayerScan> stripeScans = new ArrayDeque<>();
+    private final Set<Long> unchangedIds;
+
+    /** The changes since the oldest index of the basis, or null without a basis. */
+    private final @Nullable List<BlockSource> allChanges;
+
     private long stripeEndAddress;
 
     /** Captures the sources of {@code group}, whose memtables are frozen. */
@@ -47,8 +54,9 @@ final class ExportScan {
                         link.layerId(), group.getTree().listSources(link.parentLayerId(), link.layerId())))
                 .toList();
         CopyBasis basis = header.basis();
+        unchangedIds = basis == null ? Set.of() : listUnchangedLayers(header);
+        allChanges = basis == null ? null : group.getChanges().listSourcesSince(basis.getOldestIndex());
         if (basis != null) {
-            Set<Long> unchangedIds = listUnchangedLayers(header);
             for (CopyBasis.HeldRange range : basis.ranges()) {
                 List<BlockSource> changes = group.getChanges().listSourcesSince(range.appliedIndex());
                 List<LayerWrites> changedLayers = selectChanges(layers, unchangedIds, changes);
@@ -64,6 +72,16 @@ final class ExportScan {
 
     boolean isFinished() {
         return stripeEndAddress == END_ADDRESS && stripeScans.isEmpty();
+    }
+
+    /** See {@link ReplicaChunk.LostBlock#isUnchanged}. Any thread may call it. */
+    boolean isUnchanged(StorageContext context, long layerId, long address) {
+        return allChanges != null
+                && (unchangedIds.contains(layerId)
+                        || new MergeScan(context, allChanges, address, address + 1)
+                                .advance(1, 1)
+                                .extents()
+                                .isEmpty());
     }
 
     /** Returns an empty step once the scan is finished. */

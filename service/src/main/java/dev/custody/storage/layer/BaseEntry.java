@@ -9,9 +9,9 @@ import java.util.zip.CRC32;
  * The first half of an entry in a base's checksum file, which is never 0. A base is overwritten in place, so a write that the
  * disk loses leaves the previous version, whose CRC32C may be the same. A checksum with another polynomial detects that.
  */
-final class BaseEntry {
+public final class BaseEntry {
     /** What releases up to 0.2.0 wrote, and what a block gets that is damaged when it is folded. */
-    static final int NO_SECOND_CHECKSUM = 1;
+    public static final int NO_SECOND_CHECKSUM = 1;
 
     private BaseEntry() {}
 
@@ -21,7 +21,7 @@ final class BaseEntry {
         return (int) crc.getValue() | Integer.MIN_VALUE;
     }
 
-    static boolean matchesSecondChecksum(ByteBuffer content, int offset, int secondChecksum) {
+    public static boolean matchesSecondChecksum(ByteBuffer content, int offset, int secondChecksum) {
         return secondChecksum == NO_SECOND_CHECKSUM || secondChecksum == computeSecondChecksum(content, offset);
     }
 }

@@ -87,11 +87,16 @@ public sealed interface Mapping {
         }
 
         boolean matchesSecondChecksum(int blockIndex, ByteBuffer content, int offset) {
-            return secondChecksums == null
-                    || BaseEntry.matchesSecondChecksum(content, offset, secondChecksums[checksumOffset + blockIndex]);
+            return BaseEntry.matchesSecondChecksum(content, offset, getSecondChecksum(blockIndex));
         }
 
-        int getChecksum(int blockIndex) {
+        public int getSecondChecksum(int blockIndex) {
+            return secondChecksums == null
+                    ? BaseEntry.NO_SECOND_CHECKSUM
+                    : secondChecksums[checksumOffset + blockIndex];
+        }
+
+        public int getChecksum(int blockIndex) {
             return checksums[checksumOffset + blockIndex];
         }
     }

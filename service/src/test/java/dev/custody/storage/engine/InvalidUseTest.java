@@ -70,7 +70,7 @@ class InvalidUseTest {
         byte[] bytes = first.blocks().getBytes().clone();
         bytes[bytes.length - 1] ^= 1;
         ReplicaChunk damaged =
-                new ReplicaChunk(0, new byte[0], ROOT, BlockBatch.wrap(bytes), false, false, List.of(), 0);
+                new ReplicaChunk(0, new byte[0], ROOT, BlockBatch.wrap(bytes), false, false, List.of(), 0, List.of());
 
         assertThatThrownBy(() -> target.writeChunk(second, () -> {})).hasMessageContaining("sequenceNumber=1");
         assertThatThrownBy(() -> target.writeChunk(damaged, () -> {})).hasMessageContaining("damaged block");

@@ -1,0 +1,156 @@
+package dev.custody.storage.engine;
+
+import static dev.custody.model.Blocks.BLOCK_BYTES;
+import static java.util.Objects.requireNonNull;
+
+import dev.custody.model.BlockBatch;
+import dev.custody.model.Extent;
+import dev.custody.storage.CopyBasis;
+import dev.custody.storage.CorruptDataException;
+import dev.custody.storage.Layers;
+import dev.custody.storage.ReplicaChunk;
+import dev.custody.storage.ReplicaChunk.LostBlock;
+import dev.custody.storage.ReplicaHeader;
+import dev.custody.storage.UnreadableSectorException;
+import dev.custody.storage.file.StorageContext;
+import dev.custody.storage.layer.BaseEntry;
+import dev.custody.storage.layer.BlockSource;
+import dev.custody.storage.layer.LayerTree;
+import dev.custody.storage.layer.Mapping;
+import dev.custody.storage.layer.MergeScan;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches the replica that an import will replace for the blocks that one chunk has lost, because it may have their only intact
+ * copies. Equal CRC32C values do not prove equal versions, so each substitution needs further evidence.
+ */
+final class LostBlockSearch {
+    private enum Outcome {
+        SUBSTITUTED,
+        /** The replica has no intact block of that version. */
+        ABSENT,
+        /** The replica may have one, but cannot read it or prove its version. */
+        UNDECIDED
+    }
+
+    private final StorageContext context;
+    private final ReplicaChunk chunk;
+    private final List<List<BlockSource>> layerWrites;
+
+    /** The content of the origin of the chunk's layer, or null if {@link LostBlock#isUnchanged} does not refer to the replica. */
+    private final @Nullable List<BlockSource> originContent;
+
+    /** Captures the sources of {@code group}. Call it on the event loop. */
+    LostBlockSearch(
+            StorageContext context,
+            DiskGroupStore group,
+            ReplicaHeader header,
+            boolean isReplicaOldestBasis,
+            ReplicaChunk chunk) {
+        this.context = context;
+        this.chunk = chunk;
+        LayerTree tree = group.getTree();
+        List<Extent> extents = chunk.blocks().listExtents();
+        layerWrites = tree.listLinks().stream()
+                .map(link -> tree.listSources(
+                        link.parentLayerId(), link.layerId(), memtable -> memtable.copyExtents(extents)))
+                .toList();
+        originContent = isReplicaOldestBasis
+                ? tree.listSources(
+                        Layers.EMPTY,
+                        requireNonNull(
+                                CopyBasis.mapOrigins(header.listFirstOrigins()).get(chunk.layerId())),
+                        memtable -> memtable.copyExtents(extents))
+                : null;
+    }
+
+    /** Returns the chunk's blocks with the replica's intact ones, or nothing if the replica must be kept. It blocks. */
+    Optional<BlockBatch> substituteBlocks() {
+        BlockBatch blocks = BlockBatch.wrap(chunk.blocks().getBytes().clone());
+        long[] addresses = blocks.listDataAddresses();
+        for (int blockIndex = 0; blockIndex < addresses.length; blockIndex++) {
+            ByteBuffer target = ByteBuffer.wrap(blocks.getBytes(), blocks.getDataOffset(blockIndex), BLOCK_BYTES)
+                    .slice();
+            LostBlock block = findLostBlock(blocks, blockIndex, addresses[blockIndex]);
+            if (block != null && searchLayers(block, blocks.getChecksum(blockIndex), target) == Outcome.UNDECIDED) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(blocks);
+    }
+
+    /** A sender of 0.4.0 lists no lost blocks. */
+    private @Nullable LostBlock findLostBlock(BlockBatch blocks, int blockIndex, long address) {
+        boolean isIntact = BlockBatch.matchesChecksum(
+                blocks.getBytes(), blocks.getDataOffset(blockIndex), blocks.getChecksum(blockIndex));
+        return chunk.lostBlocks().stream()
+                .filter(block -> block.address() == address)
+                .findFirst()
+                .orElse(isIntact ? null : new LostBlock(address, BaseEntry.NO_SECOND_CHECKSUM, false));
+    }
+
+    private Outcome searchLayers(LostBlock block, int checksum, ByteBuffer target) {
+        if (block.isUnchanged() && originContent != null) {
+            return searchLayer(originContent, true, block, checksum, target);
+        }
+        Outcome outcome = Outcome.ABSENT;
+        for (List<BlockSource> sources : layerWrites) {
+            Outcome layerOutcome = searchLayer(sources, false, block, checksum, target);
+            if (layerOutcome == Outcome.SUBSTITUTED) {
+                return layerOutcome;
+            } else if (layerOutcome == Outcome.UNDECIDED) {
+                outcome = layerOutcome;
+            }
+        }
+        return outcome;
+    }
+
+    private Outcome searchLayer(
+            List<BlockSource> sources, boolean hasSameVersion, LostBlock block, int checksum, ByteBuffer target) {
+        byte[] content;
+        try {
+            content = readIntactBlock(sources, block.address(), checksum);
+        } catch (UnreadableSectorException _) {
+            return Outcome.UNDECIDED;
+        } catch (CorruptDataException _) {
+            return Outcome.ABSENT;
+        }
+        if (content == null) {
+            return Outcome.ABSENT;
+        }
+        if (!hasSameVersion && block.secondChecksum() != BaseEntry.NO_SECOND_CHECKSUM) {
+            if (!BaseEntry.matchesSecondChecksum(ByteBuffer.wrap(content), 0, block.secondChecksum())) {
+                return Outcome.ABSENT;
+            }
+        } else if (!hasSameVersion && countDifferentBytes(content, target) != 1) {
+            // Two versions with one CRC32C differ in several bytes, and damage does not undo all of those but one.
+            return Outcome.UNDECIDED;
+        }
+        target.put(0, content);
+        return Outcome.SUBSTITUTED;
+    }
+
+    /** Returns null unless {@code sources} have an intact data block with {@code checksum} at {@code address}. */
+    private byte @Nullable [] readIntactBlock(List<BlockSource> sources, long address, int checksum) {
+        List<Mapping.Data> data = new MergeScan(context, sources, address, address + 1)
+                .advance(1, 1)
+                .data();
+        if (data.isEmpty() || data.getFirst().getChecksum(0) != checksum) {
+            return null;
+        }
+        Mapping.Data stored = data.getFirst();
+        byte[] content = context.readBytes(stored.fileName(), stored.position(), BLOCK_BYTES)
+                .array();
+        return stored.matchesBlock(0, content, 0) ? content : null;
+    }
+
+    private static long countDifferentBytes(byte[] content, ByteBuffer damagedContent) {
+        return IntStream.range(0, BLOCK_BYTES)
+                .filter(offset -> content[offset] != damagedContent.get(offset))
+                .count();
+    }
+}
