@@ -1,6 +1,11 @@
 -- Prints the SELECT statements that dump a SQLite database as the records of compare.sql.
+-- A comment can precede or follow an option, and FTS5 accepts any prefix of an option's name. A false match omits no change.
 CREATE TEMP VIEW virtual_indexes AS
-SELECT name, lower(sql) AS definition, lower(sql) REGEXP '[(,]\s*content\s*=\s*(''''|""|``|\[\])?\s*[,)]' AS is_contentless
+SELECT name, lower(sql) AS definition,
+  lower(sql) REGEXP '\b(c|co|con|cont|conte|conten|content)\s*=\s*(''''|""|``|\[\])?\s*([,)]|--|/\*)' AS is_contentless,
+  lower(sql) REGEXP '\b(c|co|con|cont|conte|conten|content)\s*=' AS may_lack_content,
+  lower(sql) REGEXP '\b(col[a-z]*|matchinfo)\s*=' AS may_lack_docsize,
+  lower(sql) REGEXP 'using\s*["''`[]?fts3\b' AS is_fts3
 FROM main.sqlite_schema
 WHERE type = 'table' AND rootpage = 0 AND lower(sql) REGEXP 'using\s*["''`[]?(fts[345]|rtree|rtree_i32|geopoly)\b';
 
@@ -14,14 +19,11 @@ CREATE TEMP VIEW compared_tables AS
 SELECT name FROM pragma_table_list AS tables
 WHERE schema = 'main' AND name NOT GLOB 'sqlite_*'
   AND name NOT IN (SELECT name FROM virtual_indexes WHERE is_contentless UNION SELECT name FROM unreadable_tables)
-  AND (type IN ('table', 'virtual') OR type = 'shadow' AND CASE
-    WHEN name LIKE '%content' THEN EXISTS (
-      SELECT 1 FROM virtual_indexes AS owners
-      WHERE owners.name || '_content' = tables.name COLLATE NOCASE AND definition REGEXP '[(,]\s*content\s*=')
-    WHEN name LIKE '%docsize' OR name LIKE '%stat' THEN (
-      SELECT group_concat(info.name || ' ' || info.type) FROM pragma_table_info(tables.name, 'main') AS info
-    ) NOT IN ('id INTEGER,value BLOB', 'docid INTEGER,size BLOB', 'id INTEGER,sz BLOB', 'id INTEGER,sz BLOB,origin INTEGER')
-  END);
+  AND (type IN ('table', 'virtual') OR type = 'shadow' AND EXISTS (
+    SELECT 1 FROM virtual_indexes AS owners
+    WHERE owners.name || '_content' = tables.name COLLATE NOCASE AND may_lack_content
+      OR owners.name || '_docsize' = tables.name COLLATE NOCASE AND (is_fts3 OR may_lack_docsize)
+      OR owners.name || '_stat' = tables.name COLLATE NOCASE AND is_fts3));
 
 CREATE TEMP VIEW compared_columns AS
 SELECT name AS table_name, '_rowid_' AS name, true AS is_key, 'BINARY' AS collation_name FROM virtual_indexes WHERE NOT is_contentless
@@ -70,3 +72,7 @@ FROM compared_columns WHERE collation_name NOT IN ('BINARY', 'NOCASE', 'RTRIM');
 
 SELECT 'SELECT ''row'', ''sqlite_schema'', json_object(''type'', type, ''name'', name), type || '' '' || name, ' ||
   'json_object(''type'', type, ''name'', name, ''sql'', sql), NULL FROM sqlite_schema WHERE name NOT GLOB ''sqlite_*'';';
+
+SELECT printf('SELECT ''row'', ''sqlite_schema'', %Q, %Q, json_insert(%Q, ''$.value'', %s), NULL FROM pragma_%s;',
+  key, 'pragma ' || name, key, name, name)
+FROM (SELECT value AS name, json_object('type', 'pragma', 'name', value) AS key FROM json_each('["application_id", "user_version"]'));

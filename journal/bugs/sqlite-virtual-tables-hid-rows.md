@@ -8,4 +8,4 @@ Found by a model tester of the comparison fixes, with `sqlite_virtual_tables_hid
 
 **Test.** `SqliteRowChangesTest`: `identifiesRowsOfVirtualTablesByRowid`, `listsRowsOfOrdinaryTablesWithNamesOfShadowTables` and `failsWhenContentlessIndexHasChanged`.
 
-**Cost.** Any write to a contentless index, even a merge of its segments, gives exit code 1. An application's `NAME_stat` or `NAME_docsize` with exactly the module's columns and types is still taken for the module's.
+**Cost.** Any write to a contentless index, even a merge of its segments, gives exit code 1. The test by columns was [replaced later](sqlite-shadow-names-and-header.md).

@@ -152,6 +152,12 @@ public final class DiskComparison {
                 MountedImage laterImage = laterLister == null ? null : mountCopy(later)) {
             FileSystemComparison.Result result = new FileSystemComparison(programs, changes, partition.offset())
                     .compareSides(createSide(baseLister, baseImage), createSide(laterLister, laterImage));
+            long endOffset = partition.offset() + result.sizeBytes();
+            List<Range> trailingRanges = changes.listWithin(endOffset, partition.length() - result.sizeBytes());
+            if (mayDiffer(trailingRanges)) {
+                omissions.add("ranges beyond the end of the file system have changed, from offset %d of the disk"
+                        .formatted(trailingRanges.getFirst().offsetBytes()));
+            }
             // Some tools skip what they cannot read.
             for (MountedImage image : Stream.of(baseImage, laterImage, baseDisk, laterDisk)
                     .filter(Objects::nonNull)

@@ -31,6 +31,7 @@ final class Ext4Lister extends InodeLister {
     /** The first block in the file, and the first and last on the disk. An unwritten extent has {@code [u]}, and does not match. */
     private static final Pattern EXTENT = Pattern.compile("\\((\\d+)(?:-\\d+)?\\):(\\d+)(?:-(\\d+))?");
 
+    private static final Pattern GEOMETRY = Pattern.compile("(?s)\nBlock count: +(\\d+).*?\nBlock size: +(\\d+)");
     private static final Pattern FEATURES = Pattern.compile("(?m)^Filesystem features:.*");
     private static final Pattern DEBUGFS_BANNER = Pattern.compile("debugfs \\d.*|.*: catastrophic mode .*");
 
@@ -82,6 +83,15 @@ final class Ext4Lister extends InodeLister {
     @Override
     public List<Range> listReplayedRanges() {
         return replayedRanges;
+    }
+
+    @Override
+    public long readSizeBytes(Programs programs, Path image) throws IOException {
+        Matcher geometry = GEOMETRY.matcher(programs.readOutput(Set.of(0), "dumpe2fs", "-h", image.toString()));
+        if (!geometry.find()) {
+            throw new IOException("dumpe2fs printed no block count and block size");
+        }
+        return Long.parseLong(geometry.group(1)) * Long.parseLong(geometry.group(2));
     }
 
     @Override

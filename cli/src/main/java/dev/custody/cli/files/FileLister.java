@@ -46,5 +46,8 @@ interface FileLister {
         return List.of();
     }
 
+    /** Returns the size of the file system, which can be less than that of {@code image}. */
+    long readSizeBytes(Programs programs, Path image) throws IOException;
+
     void listFiles(Programs programs, Path image, Consumer<Entry> consumer) throws IOException;
 }

@@ -21,8 +21,8 @@ final class FileSystemComparison {
     /** {@code image} is a writable copy of the partition. */
     record Side(FileLister lister, Path image) {}
 
-    /** {@code omissions} are the reasons why {@code files} can be wrong. */
-    record Result(List<ChangedFile> files, List<String> omissions) {}
+    /** {@code omissions} are the reasons why {@code files} can be wrong. {@code sizeBytes} is that of the larger file system. */
+    record Result(List<ChangedFile> files, List<String> omissions, long sizeBytes) {}
 
     private record EntryPair(Entry base, Entry later) {}
 
@@ -33,6 +33,8 @@ final class FileSystemComparison {
 
     /** Grows by the blocks that a journal replays, which differ from the disk's. */
     private ChangedRanges changes;
+
+    private long sizeBytes;
 
     FileSystemComparison(Programs programs, ChangedRanges changes, long partitionOffset) {
         this.programs = programs;
@@ -69,7 +71,7 @@ final class FileSystemComparison {
             }
         }
         files.sort(Comparator.comparing(ChangedFile::path));
-        return new Result(files, List.copyOf(omissions));
+        return new Result(files, List.copyOf(omissions), sizeBytes);
     }
 
     private void listFiles(@Nullable Side side, String sideName, Consumer<Entry> consumer) throws IOException {
@@ -83,6 +85,7 @@ final class FileSystemComparison {
         }
         try {
             side.lister().listFiles(programs, side.image(), consumer);
+            sizeBytes = Math.max(sizeBytes, side.lister().readSizeBytes(programs, side.image()));
         } catch (IOException exception) {
             throw omission == null ? exception : new IOException(omission + "; " + exception.getMessage(), exception);
         }

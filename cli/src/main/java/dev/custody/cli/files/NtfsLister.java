@@ -34,6 +34,7 @@ final class NtfsLister implements FileLister {
     /** The exit codes of ntfs-3g.probe for a hibernated volume, and for one that was not unmounted. */
     private static final Set<Integer> UNCLEAN_EXIT_CODES = Set.of(14, 15);
 
+    private static final Pattern SECTORS = Pattern.compile("(?s)Sector Size: (\\d+).*?Total Sector Range: 0 - (\\d+)");
     private static final Pattern GEOMETRY = Pattern.compile("(?s)Size of MFT Entries: (\\d+).*?Cluster Size: (\\d+)");
 
     /** The Sleuth Kit reports no error when it skips a directory beyond either limit. */
@@ -54,6 +55,16 @@ final class NtfsLister implements FileLister {
         return UNCLEAN_EXIT_CODES.contains(exitCode)
                 ? "the ntfs journal holds changes, which only Windows can replay"
                 : "the state of the ntfs journal is unknown, because ntfs-3g.probe ended with exit_code=" + exitCode;
+    }
+
+    /** Includes the backup boot sector, which follows the last sector. */
+    @Override
+    public long readSizeBytes(Programs programs, Path image) throws IOException {
+        Matcher sectors = SECTORS.matcher(programs.readOutput(Set.of(0), "fsstat", image.toString()));
+        if (!sectors.find()) {
+            throw new IOException("fsstat printed no sector size and sector range");
+        }
+        return Long.parseLong(sectors.group(1)) * (Long.parseLong(sectors.group(2)) + 2);
     }
 
     @Override

@@ -62,6 +62,12 @@ final class XfsLister extends InodeLister {
     }
 
     @Override
+    public long readSizeBytes(Programs programs, Path image) throws IOException {
+        return Long.parseLong(readSuperblockField(programs, image, "dblocks"))
+                * Long.parseLong(readSuperblockField(programs, image, "blocksize"));
+    }
+
+    @Override
     public void listFiles(Programs programs, Path image, Consumer<Entry> consumer) throws IOException {
         blockBytes = Long.parseLong(readSuperblockField(programs, image, "blocksize"));
         groupBlockCount = Long.parseLong(readSuperblockField(programs, image, "agblocks"));

@@ -315,6 +315,32 @@ class ChangedFileListTest {
         assertIncomplete(report, "in the earlier snapshot it holds no known file system");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"mke2fs -q -t ext4", "mkfs.xfs -q", "mkntfs -q -F -f"})
+    void failsWhenBytesBeyondEndOfFileSystemDiffer(String formatCommand) throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s 300M earlier.img
+                $1 earlier.img
+                truncate -s 301M earlier.img
+                cp earlier.img later.img
+                echo order | dd of=later.img bs=1M seek=300 conv=notrunc status=none
+                """, formatCommand);
+
+        assertIncomplete(
+                listFiles(List.of(new BackupChanges.Range(300 << 20, BLOCK_BYTES))), "beyond the end of the file system");
+    }
+
+    @Test
+    void listsFilesOfNewNtfsWithItsBackupBootSector() throws IOException {
+        ShellScripts.runScript(directory, """
+                truncate -s 4M earlier.img later.img
+                mkntfs -q -F -f later.img
+                echo order >content && ntfscp later.img content plain
+                """);
+
+        assertThat(listFiles(listDifferingBlocks())).isEqualTo(new Report(ExitCode.DONE, List.of("added /plain"), ""));
+    }
+
     @Test
     void listsFilesOfNewFileSystemOnUnusedDisk() throws IOException {
         createExt4Images("echo old >a", "-b 4096");

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code compare-sqlite.sh} with image files in place of its NBD URLs. */
@@ -127,6 +129,44 @@ class SqliteRowChangesTest {
                 "");
 
         assertThat(listChanges()).containsExactly("notes,insert,no", "page_docsize,insert,no", "page_stat,insert,no");
+    }
+
+    @Test
+    void listsRowsOfOrdinaryTablesWithNamesAndColumnsOfShadowTables() throws IOException {
+        createImages(
+                """
+                CREATE VIRTUAL TABLE page USING fts3(body);
+                CREATE TABLE page_stat(id INTEGER PRIMARY KEY, value BLOB);
+                CREATE VIRTUAL TABLE mail USING fts4(body, matchinfo=fts3);
+                CREATE TABLE mail_docsize(docid INTEGER PRIMARY KEY, size BLOB);
+                CREATE VIRTUAL TABLE notes USING fts5(body, columnsize = 0);
+                CREATE TABLE notes_docsize(id INTEGER PRIMARY KEY, sz BLOB)""",
+                "INSERT INTO page_stat VALUES (1, 5); INSERT INTO mail_docsize VALUES (1, 5);"
+                        + "INSERT INTO notes_docsize VALUES (1, 5)",
+                "");
+
+        assertThat(listChanges())
+                .containsExactly("mail_docsize,insert,no", "notes_docsize,insert,no", "page_stat,insert,no");
+    }
+
+    @Test
+    void listsChangedVersionNumbersOfDatabaseHeader() throws IOException {
+        createImages(
+                "CREATE TABLE orders(id)", "PRAGMA user_version = 2; PRAGMA application_id = 7", "PRAGMA user_version = 3");
+
+        assertThat(listChanges()).containsExactly("sqlite_schema,update,yes", "sqlite_schema,update,no");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"body, -- the text\n content=''", "body, content='' /* no copy */", "body, cont=''"})
+    void recognizesContentlessIndexWithCommentOrAbbreviation(String arguments) throws IOException {
+        createImages(
+                "CREATE VIRTUAL TABLE search USING fts5(%s); INSERT INTO search VALUES ('old')".formatted(arguments),
+                "INSERT INTO search (search, rowid, body) VALUES ('delete', 1, 'old');"
+                        + "INSERT INTO search (rowid, body) VALUES (1, 'new')",
+                "");
+
+        assertThatIOException().isThrownBy(this::listChanges).withMessageContaining("search: it is a contentless");
     }
 
     @Test
