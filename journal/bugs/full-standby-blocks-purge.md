@@ -24,4 +24,8 @@ would let ordinary discards use it up.
 **Cost.** Where a backup on the standby keeps the trimmed blocks, the space is not returned, and rewrites have a quarter of the reserve instead of half. Such deltas run in turn, a few seconds each.
 A delta with more data than that (512 MiB on a volume of 32 GiB or more) needs space, because the standby must hold both snapshots until it is complete.
 
+**Still open.** `StandbyReserveTest.trimOfMirroredDataEndsTheShortageWhateverTheUnmirroredData` shows that limit, and is expected to fail. No order of transfer removes it.
+A takeover needs a whole snapshot at every moment. Every snapshot that has the trim also has the data that was written before it, so the standby must store that data beside the old snapshot,
+and the data can exceed the whole reserve. Using all of the reserve would raise the limit eightfold, and leave none for the rewrites that free the trimmed blocks.
+
 **Tests.** `FullStandbyTest`, `StandbyReserveTest`, `ConcurrentTrimsTest`.

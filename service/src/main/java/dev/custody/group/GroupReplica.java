@@ -198,7 +198,7 @@ final class GroupReplica implements StateMachine {
 
     private void recordDiscardableSize() {
         PeerBranch branch = state.getBranch();
-        long pointBytes = new ThinningRules(state.getPoints()).estimateMinFreedBytes(layers);
+        long pointBytes = new ThinningRules(state.getPoints()).estimateMinFreedBytes(layers, state.getCopies());
         shard.space()
                 .recordDiscardableBytes(
                         groupId,

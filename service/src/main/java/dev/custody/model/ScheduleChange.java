@@ -21,8 +21,7 @@ public record ScheduleChange(List<PointSchedule> before, List<PointSchedule> aft
         boolean isLongestReduced = isSingleApply
                 && before.stream()
                         .noneMatch(entry -> entry.keepMillis() == longest.keepMillis()
-                                || (entry.everyMillis() == longest.everyMillis()
-                                        && entry.keepMillis() < longest.keepMillis()));
+                                || (entry.everyMillis() == longest.everyMillis() && entry.keepMillis() < keepMillis));
         long reducedMillis = after.stream()
                 .filter(changed -> before.stream()
                         .anyMatch(entry -> entry.keepMillis() == keepMillis

@@ -195,6 +195,17 @@ final class DiskLifecycleTest {
     }
 
     @Test
+    void takeoverNamesTheDiskThatItRemoves() {
+        startBlockedCopy();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.cutLink();
+
+        var result = south.runJob(GROUP_NAME, JobAction.TAKEOVER, true, JobTarget.NONE);
+
+        assertThat(result.message()).containsPattern("copy from a backup was incomplete are removed: \\w");
+    }
+
+    @Test
     void keptBranchLacksADiskThatWasBeingCopied() {
         startBlockedCopy();
         ModelDisk kept = openKeptDisk(north, new byte[DISK_BYTES]);

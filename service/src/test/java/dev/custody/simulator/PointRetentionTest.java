@@ -96,6 +96,42 @@ class PointRetentionTest {
     }
 
     @Test
+    void keepsADailyPointWhenOneApplyRemovesItsEntryAndShortensAnother() {
+        fixture.applySchedules(SHORT, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));
+        Point daily = fixture.writePoint();
+        fixture.skipTime(Duration.ofDays(1));
+        fixture.writePoint();
+
+        fixture.applySchedules(new PointSchedule(SHORT.everyMillis(), SHORT.keepMillis() / 2));
+
+        checkRemainingDays(daily, 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsThePointsOfAPurgeThatAStandDownAbandons(boolean isReseed) {
+        fixture.applySchedules(LONG);
+        Point deleted = fixture.writePoint();
+        completeJob(north, JobAction.DELETE_BACKUP, JobTarget.selectRedundantBackup(deleted.id()));
+        Point shared = fixture.writePoint();
+        pair.link.setDropFilter(MirrorMessage.DeltaChunk.class::isInstance);
+        Point lost = fixture.writePoint();
+        fixture.disk.close();
+        BackupFixture.startJob(north, JobAction.DELETE_GROUP, JobTarget.PURGE);
+        pair.awaitStatus(north, status -> status.deleted());
+        south.forceTakeover(GROUP_NAME);
+        pair.link.setDropFilter(_ -> false);
+
+        pair.runJob(north, isReseed ? JobAction.RESEED : JobAction.RESYNC);
+        pair.awaitMirrored(south, GROUP_NAME);
+        pair.awaitStatus(south, _ -> fixture.listIds(south).contains(lost.id()));
+        fixture.skipTime(Duration.ofDays(2));
+
+        fixture.sites.forEach(site -> assertThat(fixture.listIds(site)).contains(shared.id(), lost.id()));
+        assertThat(fixture.listIds(north)).doesNotContain(deleted.id());
+    }
+
+    @Test
     void delaysAShorterKeepAfterAnyNumberOfApplies() {
         Point point = fixture.writePoint();
         fixture.writePoint();

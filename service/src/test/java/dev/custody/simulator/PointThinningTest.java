@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PointThinningTest {
     private final PointFixture fixture = new PointFixture(Duration.ofDays(7));
@@ -123,6 +124,25 @@ class PointThinningTest {
         pair.awaitMirrored(fixture.south, GROUP_NAME);
     }
 
+    @Test
+    void refusesAResyncThatNeedsTheSpaceOfPointsWithAReader() {
+        Point fork = overwriteDisk(12);
+        fixture.skipTime(Duration.ofHours(25));
+        for (String pointId : fixture.listIds(north)) {
+            var attachment = BackupFixture.attachDisk(north, GROUP_NAME, pointId);
+            north.awaitReply(GROUP_NAME, new GroupRequest.ListAllocation(attachment, 0, 0, null, 1, false, false));
+        }
+        pair.cutLink();
+        fixture.south.forceTakeover(GROUP_NAME);
+        new ModelDisk(fixture.south, GROUP_NAME, null, fork.content()).writeDenseRange(0, DISK_BYTES);
+        setAvailableBytes(north, DISK_BYTES / 2);
+        pair.link.healPartitions();
+
+        var result = north.runJob(GROUP_NAME, JobAction.RESYNC, false, JobTarget.NONE);
+
+        assertThat(result.reason()).isEqualTo(RefusalReason.INSUFFICIENT_SPACE);
+    }
+
     /** The point after the overwrite still needs the blocks of the one that is removed. */
     @Test
     void refusesOrCompletesAResyncForWhichThinningFreesNothing() {
@@ -204,6 +224,43 @@ class PointThinningTest {
         assertThat(fixture.listIds(north)).isEqualTo(expectedIds);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheLastPointBeforeAnOverwriteOfSeveralDays(boolean restoresOldestPoint) {
+        Point thinned = writeHourlyPoints(6, Blocks.BLOCK_BYTES);
+        Point clean = writeHourlyPoints(3, Blocks.BLOCK_BYTES);
+        writeHourlyPoints(1, 2 * Blocks.BLOCK_BYTES);
+        writeHourlyPoints(50, DISK_BYTES / 4);
+        if (restoresOldestPoint) {
+            fixture.disk.close();
+            completeJob(
+                    north,
+                    JobAction.RESTORE_IN_PLACE,
+                    JobTarget.selectBackup(fixture.listIds(north).getFirst()));
+        }
+
+        for (Site site : fixture.sites) {
+            for (int tenthCount = 6; tenthCount >= 0; tenthCount--) {
+                setAvailableBytes(site, reserveBytes * tenthCount / 10);
+            }
+            assertThat(fixture.listIds(site)).contains(clean.id()).doesNotContain(thinned.id());
+            fixture.checkContent(site, clean);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing distinguishes an overwrite at the group's ordinary rate from ordinary writes",
+            withExceptions = AssertionError.class)
+    void keepsTheLastPointBeforeALongOverwriteAtTheOrdinaryRate() {
+        Point clean = writeHourlyPoints(6, DISK_BYTES / 4);
+        writeHourlyPoints(30, DISK_BYTES / 4);
+
+        setAvailableBytes(north, 0);
+
+        assertThat(fixture.listIds(north)).contains(clean.id());
+    }
+
     @Test
     void isWritableAndProtectedAfterTheRestoreOfASparedPoint() {
         overwriteDisk(4);
@@ -260,6 +317,45 @@ class PointThinningTest {
 
         setAvailableBytes(north, reserveBytes / 20);
         assertThat(getCondition(north)).isEqualTo(Condition.REFUSING_WRITES);
+    }
+
+    @Test
+    void countsOnlyADayOfWritesUnderALongPeriod() {
+        long periodMillis = Duration.ofDays(365).toMillis();
+        fixture.applySchedules(new PointSchedule(periodMillis, 2 * periodMillis));
+        for (int day = 0; day < 8; day++) {
+            fixture.disk.writeDenseRange(day * DISK_BYTES / 8, DISK_BYTES / 8);
+            fixture.skipTime(Duration.ofDays(1));
+        }
+
+        setAvailableBytes(north, Math.min(DISK_BYTES, reserveBytes * 4 / 10));
+
+        assertThat(fixture.disk.tryWrite()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a primary knows only its own group's growth, and not which group has filled the volumes",
+            withExceptions = AssertionError.class)
+    void letsABusyGroupUseTheSpaceThatAnotherHasLeft() {
+        for (int day = 0; day < 3; day++) {
+            fixture.skipTime(Duration.ofHours(25));
+            overwriteDisk((int) Math.ceilDiv(reserveBytes / 4, DISK_BYTES));
+        }
+
+        setAvailableBytes(north, reserveBytes * 4 / 10);
+
+        assertThat(fixture.disk.tryWrite()).isNull();
+    }
+
+    private Point writeHourlyPoints(int pointCount, int byteCount) {
+        return IntStream.range(0, pointCount)
+                .mapToObj(_ -> {
+                    fixture.skipTime(Duration.ofHours(1));
+                    return fixture.writePoint(north, fixture.disk, byteCount);
+                })
+                .toList()
+                .getLast();
     }
 
     private Point overwriteDisk(int passCount) {

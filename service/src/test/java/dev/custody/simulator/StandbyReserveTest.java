@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby's volumes have filled up with a part of a delta, and the active side holds its acknowledgements. */
 final class StandbyReserveTest {
@@ -59,6 +60,18 @@ final class StandbyReserveTest {
         pair.scheduler.runFor(Duration.ofMinutes(1));
 
         assertThat(measureMinAllocatedBytes()).isEqualTo(minBytes);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the standby must store a delta's data before the delta's trims free any space",
+            withExceptions = AssertionError.class)
+    void trimOfMirroredDataEndsTheShortageWhateverTheUnmirroredData() {
+        startHeldWrite(0, MIRRORED_BYTES, null);
+
+        pair.scheduler.runFor(Duration.ofMinutes(2));
+
+        assertThat(pair.north.awaitStatus(PairFixture.GROUP_NAME).protection()).isEqualTo(Protection.PROTECTED);
     }
 
     /** A full follower creates and deletes a log of one page every 2 s, so a single sample depends on that phase. */

@@ -327,7 +327,8 @@ class ChangedFileListTest {
                 """, formatCommand);
 
         assertIncomplete(
-                listFiles(List.of(new BackupChanges.Range(300 << 20, BLOCK_BYTES))), "beyond the end of the file system");
+                listFiles(List.of(new BackupChanges.Range(300 << 20, BLOCK_BYTES))),
+                "beyond the end of the file system");
     }
 
     @Test

@@ -8,9 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code compare-sqlite.sh} with image files in place of its NBD URLs. */
 class SqliteRowChangesTest {
@@ -152,7 +152,9 @@ class SqliteRowChangesTest {
     @Test
     void listsChangedVersionNumbersOfDatabaseHeader() throws IOException {
         createImages(
-                "CREATE TABLE orders(id)", "PRAGMA user_version = 2; PRAGMA application_id = 7", "PRAGMA user_version = 3");
+                "CREATE TABLE orders(id)",
+                "PRAGMA user_version = 2; PRAGMA application_id = 7",
+                "PRAGMA user_version = 3");
 
         assertThat(listChanges()).containsExactly("sqlite_schema,update,yes", "sqlite_schema,update,no");
     }

@@ -7,6 +7,7 @@ import dev.custody.group.primary.PointSpace;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.AuditedChange;
 import dev.custody.group.state.GroupCommand;
+import dev.custody.group.state.OverwriteOnsets;
 import dev.custody.group.state.RecoveryPoints;
 import dev.custody.group.state.RetentionClock;
 import dev.custody.group.state.StoredBackup;
@@ -14,6 +15,7 @@ import dev.custody.group.state.ThinningRules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -34,6 +36,11 @@ final class PointThinning {
     private final GroupMirror mirror;
     private final BackupExpiry expiry;
 
+    /** The points among which {@link #onsetIds} were found, which is too slow for every tick. */
+    private List<String> examinedPointIds = List.of();
+
+    private Set<String> onsetIds = Set.of();
+
     PointThinning(PrimaryContext context, GroupMirror mirror, BackupExpiry expiry) {
         this.context = context;
         this.mirror = mirror;
@@ -45,7 +52,10 @@ final class PointThinning {
             return;
         }
         List<String> keptIds = selectKeptIds();
-        List<String> removedIds = selectRemovedIds(keptIds);
+        if (selectRemovedIds(keptIds, Set.of()).isEmpty()) {
+            return;
+        }
+        List<String> removedIds = selectRemovedIds(keptIds, findOnsetIds());
         if (removedIds.isEmpty()) {
             return;
         }
@@ -58,6 +68,17 @@ final class PointThinning {
         removedIds.forEach(mirror.getCopyQueue()::cancelCopies);
         expiry.logClock();
         context.propose(new GroupCommand.ThinPoints(removedIds, keptIds, audit));
+    }
+
+    private Set<String> findOnsetIds() {
+        RecoveryPoints points = context.getCommitted().getPoints();
+        List<String> pointIds =
+                points.listPoints().stream().map(point -> point.label().id()).toList();
+        if (!pointIds.equals(examinedPointIds)) {
+            examinedPointIds = pointIds;
+            onsetIds = new OverwriteOnsets(points, context.getLayers()).findPointIds();
+        }
+        return onsetIds;
     }
 
     private RetentionClock.@Nullable Shortage findShortage() {
@@ -91,9 +112,9 @@ final class PointThinning {
     }
 
     /** Keeps evenly spaced points of the list, so each period of the schedule loses the same share. */
-    private List<String> selectRemovedIds(List<String> exemptIds) {
+    private List<String> selectRemovedIds(List<String> exemptIds, Set<String> sparedIds) {
         List<String> candidateIds = new ThinningRules(context.getProposed().getPoints())
-                .listThinnableSequences(expiry.readClockMillis()).stream()
+                .listThinnableSequences(expiry.readClockMillis(), sparedIds).stream()
                         .flatMap(List::stream)
                         .map(point -> point.label().id())
                         .filter(pointId -> !exemptIds.contains(pointId)

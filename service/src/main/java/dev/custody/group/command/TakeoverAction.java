@@ -14,11 +14,13 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.StoredBackup;
+import dev.custody.mirror.Layout;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.CommandResult;
 import dev.custody.model.Outcome;
 import dev.custody.model.PlannedCustody;
 import dev.custody.model.RecoveryTimeline;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a group over, and says what it recovered from. {@link CustodyRules} decides whether that is allowed. */
@@ -141,6 +143,7 @@ record TakeoverAction(
         String template = "active at epoch " + epoch + describeEarlierActivation()
                 + (getCustody().current().isStandby() ? describeSource(hasPeerAnswered) : "");
         if (getCustody().current().isStandby()) {
+            template += describeIncompleteDisks();
             template += UnmanagedClientCheck.describeStaleWriters(
                     context, context.getProposed().findPeerClientsAtTakeover());
         }
@@ -155,6 +158,18 @@ record TakeoverAction(
                             .formatted(backupId, replacedContent);
         }
         return new CommandResult(Outcome.DONE, null, context.getRules().formatMessage(template), epoch, null, backupId);
+    }
+
+    /** See {@link IncompleteDisks}. */
+    private String describeIncompleteDisks() {
+        Layout layout = context.getProposed().getChain().getLayout();
+        if (layout == null || layout.listIncompleteDisks().isEmpty()) {
+            return "";
+        }
+        return layout.listIncompleteDisks().stream()
+                .map(layout.diskNames()::get)
+                .collect(Collectors.joining(
+                        ", ", ". The disks whose copy from a backup was incomplete are removed: ", ""));
     }
 
     private String describeEarlierActivation() {

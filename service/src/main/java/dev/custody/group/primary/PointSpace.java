@@ -40,19 +40,39 @@ public record PointSpace(PrimaryContext context) {
                         || (estimateRecentBytes() > availableBytes / 2 && !hasLargeAbandonedHistory()));
     }
 
-    /** Returns an upper bound on the data that the group has written within the period whose points thinning spares. */
+    /**
+     * Estimates the data that the group has written within the period whose points thinning spares. The change between the two
+     * points around that period's start counts in proportion to its time within the period.
+     */
     private long estimateRecentBytes() {
         GroupState state = context.getCommitted();
         RecoveryPoints points = state.getPoints();
-        long startMillis = context.getLoop().getWallClockMillis() - PointSchedule.REMOVAL_DELAY.toMillis();
+        long nowMillis = context.getLoop().getWallClockMillis();
+        long startMillis = nowMillis - PointSchedule.REMOVAL_DELAY.toMillis();
         StoredBackup base = requireNonNull(points.findOldestScheduled(), "a large history has a point");
+        StoredBackup next = null;
         for (StoredBackup point : points.listPoints()) {
             if (points.isAncestor(point) && point.label().sealTimeMillis() <= startMillis) {
                 base = point;
+                next = null;
+            } else if (points.isAncestor(point) && next == null) {
+                next = point;
             }
         }
-        return ChangeSize.estimateChanges(
-                        context.getLayers(), base.layerId(), state.getChain().getHeadLayerId())
+        long headLayerId = state.getChain().getHeadLayerId();
+        long totalBytes = estimateDataBytes(base.layerId(), headLayerId);
+        long baseMillis = base.label().sealTimeMillis();
+        if (baseMillis >= startMillis) {
+            return totalBytes;
+        }
+        long laterBytes = next == null ? 0 : estimateDataBytes(next.layerId(), headLayerId);
+        long nextMillis = next == null ? nowMillis : next.label().sealTimeMillis();
+        double recentFraction = (double) (nextMillis - startMillis) / (nextMillis - baseMillis);
+        return laterBytes + (long) (recentFraction * (totalBytes - laterBytes));
+    }
+
+    private long estimateDataBytes(long baseLayerId, long layerId) {
+        return ChangeSize.estimateChanges(context.getLayers(), baseLayerId, layerId)
                 .dataBytes();
     }
 
@@ -82,8 +102,7 @@ public record PointSpace(PrimaryContext context) {
     }
 
     private boolean isLargeChange(long baseLayerId, long layerId) {
-        return ChangeSize.estimateChanges(context.getLayers(), baseLayerId, layerId)
-                        .dataBytes()
+        return estimateDataBytes(baseLayerId, layerId)
                 > context.getSpace().getReserveBytes() / RESERVE_TO_LARGE_HISTORY_RATIO;
     }
 

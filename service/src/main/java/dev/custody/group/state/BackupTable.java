@@ -116,6 +116,10 @@ public final class BackupTable {
     @Stored("localPointIds")
     private @Nullable NavigableSet<String> localPointIds;
 
+    /** The points that only a group's purge deletes. Null until the first one at feature level 2. */
+    @Stored("purgedPointIds")
+    private @Nullable NavigableSet<String> purgedPointIds;
+
     public ReaderClaims getReaderClaims() {
         return Objects.requireNonNullElseGet(readerClaims, ReaderClaims::new);
     }
@@ -374,7 +378,31 @@ public final class BackupTable {
     }
 
     void recordGroupDeletion(Layout liveLayout) {
-        backups.replaceAll((_, backup) -> backup.withGroupEnd(liveLayout));
+        backups.replaceAll((backupId, backup) -> {
+            StoredBackup ended = backup.withGroupEnd(liveLayout);
+            if (clock.hasSecondLevel() && ended.awaitsDeletion() && !backup.awaitsDeletion()) {
+                purgedPointIds = requireNonNullElseGet(purgedPointIds, TreeSet::new);
+                purgedPointIds.add(backupId);
+            }
+            return ended;
+        });
+    }
+
+    /** A stand-down may abandon a purge. {@link #recordGroupDeletion} begins it again if the survivor's history has it too. Returns whether there was any. */
+    boolean cancelPurges() {
+        if (purgedPointIds == null || purgedPointIds.isEmpty()) {
+            return false;
+        }
+        purgedPointIds.forEach(
+                backupId -> backups.computeIfPresent(backupId, (_, point) -> point.withoutDelayedDeletion()));
+        purgedPointIds.clear();
+        return true;
+    }
+
+    private void forgetPurge(String backupId) {
+        if (purgedPointIds != null) {
+            purgedPointIds.remove(backupId);
+        }
     }
 
     void collectLayerIds(Set<Long> layerIds) {
@@ -446,6 +474,7 @@ public final class BackupTable {
                 StoredBackup backup = backups.get(backupId);
                 if (backup != null && backup.isScheduled()) {
                     backups.put(backupId, backup.withDelayedDeletion());
+                    forgetPurge(backupId);
                 } else {
                     removeBackup(backupId);
                 }
@@ -487,6 +516,7 @@ public final class BackupTable {
         unconfirmedHoldIds.remove(backupId);
         deletionVotesByBackupId.remove(backupId);
         getReaderClaims().removeClaims(backupId);
+        forgetPurge(backupId);
         if (localPointIds != null) {
             localPointIds.remove(backupId);
         }

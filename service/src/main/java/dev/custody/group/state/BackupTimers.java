@@ -29,7 +29,7 @@ public record BackupTimers(
         return new BackupTimers(startMillis, timeMillis, expiryMillis, minExpiryMillis, lockEndMillis, retention);
     }
 
-    BackupTimers withExpiry(long timeMillis) {
+    BackupTimers withExpiry(@Nullable Long timeMillis) {
         return new BackupTimers(startMillis, supersededMillis, timeMillis, minExpiryMillis, lockEndMillis, retention);
     }
 

@@ -598,7 +598,9 @@ public final class GroupState {
             unguardedWriters.recordTakeover(findPeerClientsAtTakeover());
         }
         applyCommand(index, command, editor);
-        if (!Objects.equals(previousLayout, chain.getLayout())
+        boolean cancelsPurges = command instanceof GroupCommand.Seal && backups.cancelPurges();
+        if (cancelsPurges
+                || !Objects.equals(previousLayout, chain.getLayout())
                 || command instanceof GroupCommand.BeginIncomingCopy
                 || command instanceof GroupCommand.KeepBranch) {
             recordGroupDeletion();

@@ -2,6 +2,7 @@ package dev.custody.group.state;
 
 import dev.custody.model.Stored;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The claims that keep backups from expiry and thinning while clients read them. Each ends at a time on the {@link RetentionClock}. */
@@ -15,6 +16,10 @@ public final class ReaderClaims {
     /** Returns the end of each claim on the backup, by reader ID. */
     public Map<Long, Long> getClaims(String backupId) {
         return endMillisByReaderByBackupId.getOrDefault(backupId, Map.of());
+    }
+
+    Set<String> listClaimedIds() {
+        return endMillisByReaderByBackupId.keySet();
     }
 
     /** Returns {@link RetentionClock#NEVER} without any claim. */

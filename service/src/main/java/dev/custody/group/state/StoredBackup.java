@@ -336,6 +336,11 @@ public record StoredBackup(
         return withLabel(label.withRetention(PointSchedule.REMOVAL_DELAY.toMillis(), label.supersededTimeMillis()));
     }
 
+    StoredBackup withoutDelayedDeletion() {
+        StoredBackup kept = withLabel(label.withRetention(null, label.supersededTimeMillis()));
+        return timers == null ? kept : kept.withTimers(timers.withExpiry(null));
+    }
+
     /** Returns whether a request has deleted this scheduled point, which takes effect after a delay. */
     public boolean awaitsDeletion() {
         return isScheduled() && label.retentionMillis() != null;

@@ -5,12 +5,14 @@ import dev.custody.storage.Layers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Selects the points that a shortage of space may remove. Nothing shows when an overwrite began, so the rules spare every point
  * that was the newest within a day, and the first and the last point of each earlier day and of each epoch. The last clean point
- * therefore survives an overwrite of up to a day. A longer one leaves a clean point of the same day.
+ * therefore survives an overwrite of up to a day. A longer one leaves a clean point of the same day, and the last one if {@link OverwriteOnsets} finds it.
  */
 public record ThinningRules(RecoveryPoints points) {
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -22,7 +24,7 @@ public record ThinningRules(RecoveryPoints points) {
     private static final PointSchedule DAYS = new PointSchedule(DAY_MILLIS, DAY_MILLIS);
 
     /** Lists the sequences of consecutive points that may be removed unless they are in use. {@code clockMillis} is on the {@link RetentionClock}. */
-    public List<List<StoredBackup>> listThinnableSequences(long clockMillis) {
+    public List<List<StoredBackup>> listThinnableSequences(long clockMillis, Set<String> sparedIds) {
         List<StoredBackup> scheduled =
                 points.listPoints().stream().filter(StoredBackup::isScheduled).toList();
         RetentionClock.Shortage shortage = points.backups().getClock().findShortage();
@@ -37,6 +39,7 @@ public record ThinningRules(RecoveryPoints points) {
                     || !continuesDay(point, scheduled.get(index + 1))
                     || point.label().isHeldOrLocked()
                     || ends.contains(point)
+                    || sparedIds.contains(point.label().id())
                     || (shortage != null
                             && shortage.keptIds().contains(point.label().id()));
             if (isSpared) {
@@ -50,9 +53,31 @@ public record ThinningRules(RecoveryPoints points) {
     }
 
     /** Estimates what thinning frees at least. The points around a sequence can still need many of its blocks. */
-    public long estimateMinFreedBytes(Layers layers) {
+    public long estimateMinFreedBytes(Layers layers, BackupCopies copies) {
+        Set<String> sparedIds = listUsedIds(copies);
+        // Every entry but a write runs this, and nearly all groups end here.
+        if (estimateMinFreedBytes(layers, sparedIds) == 0) {
+            return 0;
+        }
+        sparedIds.addAll(new OverwriteOnsets(points, layers).findPointIds());
+        return estimateMinFreedBytes(layers, sparedIds);
+    }
+
+    /** Lists the backups that a reader, a restore, a clone or an operator's copy keeps. */
+    private Set<String> listUsedIds(BackupCopies copies) {
+        BackupTable backups = points.backups();
+        Set<String> usedIds = new HashSet<>(backups.getReaderClaims().listClaimedIds());
+        backups.listPins().forEach(pin -> usedIds.add(pin.backupId()));
+        backups.listClones().forEach(clone -> usedIds.add(clone.getRetainedBackupId()));
+        copies.listOutgoing().stream()
+                .filter(copy -> !copy.isAutomatic())
+                .forEach(copy -> usedIds.add(copy.backupId()));
+        return usedIds;
+    }
+
+    private long estimateMinFreedBytes(Layers layers, Set<String> sparedIds) {
         List<List<StoredBackup>> sequences =
-                listThinnableSequences(points.backups().getClock().getElapsedMillis());
+                listThinnableSequences(points.backups().getClock().getElapsedMillis(), sparedIds);
         if (sequences.isEmpty()) {
             return 0;
         }
