@@ -10,4 +10,4 @@ Found by a model tester of 0.4.0, with `capacity_counts_lost_node`.
 
 **Test.** `CapacityRoutesTest`. Its `extrapolatesTheLastWeekAndKeepsStoppedNodes` asserted the bug. The replacement has the same history and growth, and the running node's space. Only the case of the lost node was seen to fail without the fix, in a former test.
 
-**Cost.** The growth is unknown for an hour after `node remove`. Until that command, the rebuild of a lost node counts as growth, which understates the days left.
+**Cost.** The growth is unknown for an hour after `node remove`.

@@ -10,4 +10,10 @@ Refusing every such retry would have broken the manual's resync across a heal. C
 **Test.** `TakeoverDuringResyncTest.retriedResyncDoesNotYieldToLaterTakeover`. The simulator's operator now stamps a stand-down with its region's wall clock, as the API does.
 
 **Cost.** Two message fields. A clock that steps, or differs between one region's nodes, can refuse a resync that was submitted during a cut; a new one, with the link up, reads no clock.
-The check misses a takeover within a second of the submission, one that has left the peer's request table, and any with a node of 0.4.0.
+The check needs both regions upgraded.
+
+**Second fix.** The first missed two cases. The age came from the request table, which forgets a takeover after 256 requests. It now comes from the group's history, whose oldest event at that epoch gives a lower bound even after 1,000.
+And a query that had waited for the link dated its answer up to a second too early. If the verdict depends on that, the query is now repeated once.
+The tests are `retriedResyncDoesNotYieldToLaterTakeoverOfABusyGroup` and `resyncThatWaitsForTheLinkDoesNotYieldToTakeoverJustAfterItsSubmission`.
+
+**What remains** is a takeover that follows the submission by less than the query's one-way delay. Without synchronized clocks, that run looks to both regions like one in which the takeover came first and the delays of query and answer were swapped. `peer_epochs`, which the CLI sends, has no such window.

@@ -1,12 +1,9 @@
-# A reused name inherits the deleted group's RPO record (open)
+# A reused name inherited the deleted group's RPO record
 
-A model developer found it by reading. For a period that starts before a name was reused, `report rpo` has one row, which includes the deleted group's time and breaches.
-
-**Cause.** The `RpoHistory` belongs to the name's log, which a deletion and a creation continue.
-
-**No fix yet.** None was attempted. Clearing the history at a creation would erase the deleted group's breaches, which `--all` must report, and would miss the standby's record, because that applies no creation.
-A fix needs each period's incarnation, in both regions, and a row for each. `--since` with the time of the creation gives the new group's figures.
-
-**Test.** `RpoHistoryRecordingTest.newGroupDoesNotInheritRecordOfDeletedGroupWithItsName`, expected to fail, and seen to fail at its last assertion.
-
-**Cost.** None.
+- **Found by** a model developer, by reading.
+- **Symptom.** For a period that started before a name was reused, `report rpo` had one row, with the deleted group's time and breaches. So had the console's chart.
+- **Cause.** The `RpoHistory` belongs to the name's log, which a deletion and a creation continue.
+- **Fix.** From feature level 2, each period has an incarnation: the epoch of the deletion that preceded the group's creation. The mirrored layout has it, so the regions agree. A primary splits the history by it, and the report has a row for each.
+- **Rejected.** Clearing the history at a creation would erase the deleted group's breaches, and miss the standby, which applies no creation. Splitting at the times of creations depends on both regions' clocks. A stored history for each deleted group needs a limit on their number.
+- **Cost.** One number for each period. Time from before the upgrade counts for the next incarnation that has a record.
+- **Tests.** `RpoHistoryRecordingTest.newGroupDoesNotInheritRecordOfDeletedGroupWithItsName`, `RpoHistoryTest.givesEachIncarnationItsOwnBreachesAndLag`.

@@ -8,4 +8,4 @@ Found by a model tester's reading of 0.4.0, without a script. Deleting a group r
 
 **Test.** `ReportRoutesTest`, and `ChangedRpoReportTest.reportOfAllGroupsIncludesOneThatWasDeletedSince`.
 
-**Cost.** One query for each deleted group. A name or a selector still selects only existing groups.
+**Cost.** One query for each deleted group. Names and selectors [followed later](rpo-selector-omits-deleted-group.md).

@@ -3,6 +3,7 @@ package dev.custody.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
@@ -96,6 +97,10 @@ record BackupFinder(Region region, GroupFinder finder, GroupCalls calls) {
                 selection,
                 protectsBackups ? selection::mayMatchBackup : selection::matchesBackup,
                 GroupCalls.COMMAND_TIMEOUT);
+        String ambiguity = protectsBackups ? null : selection.findAmbiguity(list.backups());
+        if (ambiguity != null) {
+            throw new ApiException(ApiError.Code.REFUSED, ambiguity);
+        }
         boolean isHarmless = protectsBackups && target.findHoldEndMillis(0) == null;
         Predicate<BackupView> isUncertainMatch = backup -> !selection.selector().isEmpty()
                 && backup.groupLabelsEstimated()

@@ -6,7 +6,6 @@ import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.StateSize;
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
-import dev.custody.model.RpoHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -179,9 +178,14 @@ final class GroupCalls {
 
     /** A detail's size is known only from its reply, and a request that reads thousands of them holds them all. */
     private static void chargeReply(GroupReply reply) {
-        if (reply instanceof GroupReply.RpoRecord(RpoHistory history)) {
+        if (reply instanceof GroupReply.RpoRecord record) {
             RequestMemory.addOutput(BYTES_PER_DETAIL_ENTRY
-                    * (history.breaches().size() + history.recorded().size()));
+                    * Stream.concat(
+                                    Stream.of(record.history()),
+                                    record.formerGroups().stream().map(GroupReply.FormerRpoRecord::history))
+                            .mapToLong(history -> history.breaches().size()
+                                    + history.recorded().size())
+                            .sum());
         }
         if (reply instanceof GroupReply.Detail detail) {
             long specBytes = Stream.concat(

@@ -31,9 +31,7 @@ record ReportRoutes(Region region, GroupFinder finder, GroupCalls calls) {
         GroupSelection selection = call.readBody(GroupSelection.class);
         boolean ignoresMissing = call.getFlag("ignore_missing");
         // A deleted group keeps its record, like its backups.
-        List<GroupFinder.FoundGroup> groups = selection.all()
-                ? finder.selectBackupOwners(selection, ignoresMissing)
-                : finder.selectGroups(selection, ignoresMissing);
+        List<GroupFinder.FoundGroup> groups = finder.selectBackupOwners(selection, ignoresMissing);
         List<String> names =
                 groups.stream().map(GroupFinder.FoundGroup::getName).toList();
         long timeMillis = System.currentTimeMillis();
@@ -42,14 +40,29 @@ record ReportRoutes(Region region, GroupFinder finder, GroupCalls calls) {
         for (GroupFinder.FoundGroup group : groups) {
             GroupReply.RpoRecord reply = replies.get(group.getName());
             if (reply != null
-                    && !(group.isAbsent() && reply.history().recorded().isEmpty())) {
-                entries.add(new RpoHistoryList.Entry(
-                        group.getName(),
-                        group.status() == null ? null : group.status().rpoMillis(),
-                        reply.history()));
+                    && !(group.isAbsent()
+                            && reply.history().recorded().isEmpty()
+                            && reply.formerGroups().isEmpty())) {
+                entries.add(describeRecord(group, reply));
             }
         }
         return new RpoHistoryList(region.getName(), timeMillis, entries, listUnanswered(names, replies));
+    }
+
+    private static RpoHistoryList.Entry describeRecord(GroupFinder.FoundGroup group, GroupReply.RpoRecord record) {
+        GroupReply.Status status = group.status();
+        return new RpoHistoryList.Entry(
+                group.getName(),
+                status == null ? null : status.rpoMillis(),
+                record.history(),
+                record.incarnation(),
+                status == null ? null : status.labels(),
+                record.formerGroups().stream()
+                        .map(former -> new RpoHistoryList.FormerGroup(
+                                former.incarnation(),
+                                former.hasKnownLabels() ? former.labels() : null,
+                                former.history()))
+                        .toList());
     }
 
     /** An automatic takeover has no job that lists its groups, so all are asked. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The used space of a region's storage nodes over the last week.
  *
  * @param samples oldest first
- * @param spaceByNode that of the last sample, which stands in for a node while it is down, so that an outage does not change the growth
+ * @param spaceByNode that of the last sample, which stands in for a node while it is down
  */
 public record UsageHistory(
         @Stored("samples") List<Sample> samples,
@@ -40,6 +40,7 @@ public record UsageHistory(
     /**
      * Drops the samples that are too old, and those that a step of the clock has left in the future. A new node's files are no
      * growth, so the earlier samples rise by the step. A removal drops them all, because they may include that node's rebuild.
+     * No sample is added while a node is down, because the sum then counts its rebuilt replicas twice.
      */
     public UsageHistory addSample(List<NodeStatus> nodes, long timeMillis) {
         Map<String, Space> spaces = new TreeMap<>();
@@ -57,15 +58,20 @@ public record UsageHistory(
         var newest = new Sample(
                 timeMillis, spaces.values().stream().mapToLong(Space::usedBytes).sum());
         boolean hasRemovedNode = !spaces.keySet().containsAll(spaceByNode.keySet());
-        long stepBytes = spaces.size() > spaceByNode.size() && !samples.isEmpty()
+        boolean hasDownNode = nodes.stream().anyMatch(node -> !node.live() && spaces.containsKey(node.name()));
+        long addedBytes = spaces.entrySet().stream()
+                .filter(entry -> !spaceByNode.containsKey(entry.getKey()))
+                .mapToLong(entry -> entry.getValue().usedBytes())
+                .sum();
+        long stepBytes = !hasDownNode && spaces.size() > spaceByNode.size() && !samples.isEmpty()
                 ? newest.usedBytes() - samples.getLast().usedBytes()
-                : 0;
+                : addedBytes;
         Stream<Sample> kept = samples.stream()
                 .filter(sample -> !hasRemovedNode
                         && sample.timeMillis() < timeMillis
                         && timeMillis - sample.timeMillis() <= RETENTION.toMillis())
                 .map(sample -> new Sample(sample.timeMillis(), sample.usedBytes() + stepBytes));
-        return new UsageHistory(Stream.concat(kept, Stream.of(newest)).toList(), spaces);
+        return new UsageHistory((hasDownNode ? kept : Stream.concat(kept, Stream.of(newest))).toList(), spaces);
     }
 
     public Duration measurePeriod() {

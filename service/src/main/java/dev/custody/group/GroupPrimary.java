@@ -374,8 +374,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             case GroupRequest.AwaitServers await -> startWaiter.awaitServers(await, respond);
             case GroupRequest.GetReadiness query -> startup.answerQuery(query, respond);
             case GroupRequest.GetRpoHistory query -> {
-                var reply =
-                        new GroupReply.RpoRecord(rpoRecorder.describeHistory().selectSince(query.sinceMillis()));
+                GroupReply.RpoRecord reply = rpoRecorder.describeHistory(query.sinceMillis());
                 context.publish(() -> respond.accept(reply));
             }
             case GroupRequest.FindTimeline query ->

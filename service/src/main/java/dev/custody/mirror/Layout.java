@@ -151,6 +151,11 @@ public record Layout(
         return entryOrigins == null ? 0 : entryOrigins.getTimeMillis(entry.everyMillis());
     }
 
+    /** Identifies this group, also once it is deleted, among the successive ones of its name: by the deletion before its creation. */
+    public long getIncarnation() {
+        return lastDeletion != null && spec.describesDeletedGroup() ? lastDeletion.previousEpoch() : getDeletionEpoch();
+    }
+
     /** Returns the epoch of {@link #lastDeletion}, or 0. */
     public long getDeletionEpoch() {
         return lastDeletion == null ? 0 : lastDeletion.epoch();

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param recentClientHosts those that have only just appeared, and which a split does not fence yet
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
  * @param timeMillis the sender's wall clock, which gives the age of the times in {@code timeline}; null without that, and from 0.4.0
- * @param custodyAgeMillis the time since the request that gave the sender its custody, if it remembers that and answers under a confirmed term
+ * @param custodyAgeMillis a lower bound on the time since the sender got its custody, if it answers under a confirmed term
  */
 public record PeerReport(
         @Wire(1) PeerRecord record,

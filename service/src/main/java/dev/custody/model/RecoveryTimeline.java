@@ -117,6 +117,11 @@ public record RecoveryTimeline(
                 newStartup);
     }
 
+    public RecoveryTimeline withSnapshotAge(long ageMillis) {
+        return new RecoveryTimeline(
+                requestId, epoch, jobDependencies, ageMillis, stopMillis, releaseMillis, activeMillis, startup);
+    }
+
     public RecoveryTimeline withRequestId(String newRequestId) {
         return new RecoveryTimeline(
                 newRequestId,

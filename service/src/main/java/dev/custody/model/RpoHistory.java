@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,13 +74,19 @@ public record RpoHistory(
         SLOW_TRANSFER
     }
 
-    /** {@code rpoMillis} is the RPO that applied throughout; null if the period was recorded below {@link FeatureLevels#SECOND}. */
+    /**
+     * The last two components are null if the period was recorded below {@link FeatureLevels#SECOND}.
+     *
+     * @param rpoMillis the RPO that applied throughout
+     * @param incarnation tells the successive groups of one name apart, in both regions. It rises with each of them
+     */
     public record Period(
             @Wire(1) @Stored("start") long startMillis,
             @Wire(2) @Stored("end") long endMillis,
-            @Wire(3) @Stored("rpo") @Nullable Long rpoMillis) {
+            @Wire(3) @Stored("rpo") @Nullable Long rpoMillis,
+            @Wire(4) @Stored("incarnation") @Nullable Long incarnation) {
         public Period(long startMillis, long endMillis) {
-            this(startMillis, endMillis, null);
+            this(startMillis, endMillis, null, null);
         }
 
         public long measureMillis() {
@@ -208,8 +217,13 @@ public record RpoHistory(
         }
     }
 
+    /** Adds a segment of the latest period's incarnation. */
     public RpoHistory withSegment(Segment segment) {
-        List<Period> newRecorded = addPeriod(segment);
+        return withSegment(segment, Objects.requireNonNullElse(findLatestIncarnation(), 0L));
+    }
+
+    public RpoHistory withSegment(Segment segment, long incarnation) {
+        List<Period> newRecorded = addPeriod(segment, incarnation);
         List<Breach> newBreaches = new ArrayList<>(breaches);
         if (newRecorded.getFirst().startMillis()
                 != (recorded.isEmpty()
@@ -229,7 +243,7 @@ public record RpoHistory(
                             List.of(segment.cause()),
                             1));
         }
-        List<LagSeries> newLag = lag;
+        List<LagSeries> newLag = selectLag(incarnation);
         for (Peak peak : segment.listPeaks()) {
             newLag = newLag.stream()
                     .map(series -> series.withAge(peak.timeMillis(), peak.ageMillis()))
@@ -249,17 +263,55 @@ public record RpoHistory(
                 lag);
     }
 
+    /**
+     * Returns the part of each incarnation, and always one for {@code presentIncarnation}. A period without an incarnation counts for the next
+     * that is known.
+     */
+    public NavigableMap<Long, RpoHistory> splitByIncarnation(long presentIncarnation) {
+        NavigableMap<Long, RpoHistory> parts = new TreeMap<>();
+        NavigableMap<Long, Long> incarnationsByStartMillis = new TreeMap<>();
+        LongFunction<RpoHistory> createPart =
+                key -> new RpoHistory(new ArrayList<>(), new ArrayList<>(), selectLag(key));
+        parts.put(presentIncarnation, createPart.apply(presentIncarnation));
+        long incarnation = presentIncarnation;
+        for (Period period : recorded.reversed()) {
+            incarnation = Objects.requireNonNullElse(period.incarnation(), incarnation);
+            parts.computeIfAbsent(incarnation, createPart::apply).recorded().addFirst(period);
+            incarnationsByStartMillis.putIfAbsent(period.startMillis(), incarnation);
+        }
+        incarnationsByStartMillis.put(Long.MIN_VALUE, incarnation);
+        for (Breach breach : breaches) {
+            long owner =
+                    incarnationsByStartMillis.floorEntry(breach.startMillis()).getValue();
+            parts.computeIfAbsent(owner, createPart::apply).breaches().add(breach);
+        }
+        return parts;
+    }
+
+    /** Only the latest recorded incarnation has a lag series. */
+    private List<LagSeries> selectLag(long incarnation) {
+        Long latest = findLatestIncarnation();
+        return latest == null || latest == incarnation ? lag : EMPTY.lag;
+    }
+
+    public @Nullable Long findLatestIncarnation() {
+        return recorded.isEmpty() ? null : recorded.getLast().incarnation();
+    }
+
     /** The retention counts recorded time, so that no step of a clock can erase the history. */
-    private List<Period> addPeriod(Segment segment) {
+    private List<Period> addPeriod(Segment segment, long segmentIncarnation) {
         List<Period> periods = new ArrayList<>(recorded);
         Long rpoMillis = segment.peaks() == null ? null : segment.rpoMillis();
+        Long incarnation = segment.peaks() == null ? null : segmentIncarnation;
         boolean isContiguous = !periods.isEmpty()
+                && Objects.equals(periods.getLast().incarnation(), incarnation)
                 && periods.getLast().endMillis() == segment.startMillis()
                 && Objects.equals(periods.getLast().rpoMillis(), rpoMillis);
         periods.add(new Period(
                 isContiguous ? periods.removeLast().startMillis() : segment.startMillis(),
                 segment.endMillis(),
-                rpoMillis));
+                rpoMillis,
+                incarnation));
         if (periods.size() > MAX_PERIOD_COUNT) {
             periods.remove(Collections.min(
                     periods.subList(1, MAX_PERIOD_COUNT), Comparator.comparingLong(Period::measureMillis)));
@@ -268,8 +320,11 @@ public record RpoHistory(
         while (excessMillis > 0) {
             Period oldest = periods.removeFirst();
             if (oldest.measureMillis() > excessMillis) {
-                periods.addFirst(
-                        new Period(oldest.startMillis() + excessMillis, oldest.endMillis(), oldest.rpoMillis()));
+                periods.addFirst(new Period(
+                        oldest.startMillis() + excessMillis,
+                        oldest.endMillis(),
+                        oldest.rpoMillis(),
+                        oldest.incarnation()));
             }
             excessMillis -= oldest.measureMillis();
         }

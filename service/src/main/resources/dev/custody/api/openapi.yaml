@@ -1457,6 +1457,16 @@ components:
         group: {type: string}
         rpo_millis: {type: [integer, 'null'], format: int64}
         history: {$ref: '#/components/schemas/RpoHistory'}
+        incarnation: {description: Tells the successive groups of one name apart, type: integer, format: int64}
+        labels: {type: [object, 'null'], additionalProperties: {type: string}}
+        former_groups: {type: array, items: {$ref: '#/components/schemas/RpoHistoryList.FormerGroup'}}
+    RpoHistoryList.FormerGroup:
+      description: A deleted group whose name has been used again
+      type: object
+      properties:
+        incarnation: {type: integer, format: int64}
+        labels: {description: Null if they are no longer known, type: [object, 'null'], additionalProperties: {type: string}}
+        history: {$ref: '#/components/schemas/RpoHistory'}
     RpoHistory:
       description: The group was within its RPO in the recorded periods, except during the breaches
       type: object
@@ -1470,6 +1480,7 @@ components:
         start_millis: {type: integer, format: int64}
         end_millis: {type: integer, format: int64}
         rpo_millis: {description: The RPO that applied; null for a period from before the upgrade to 0.5.0, type: [integer, 'null'], format: int64}
+        incarnation: {type: [integer, 'null'], format: int64}
     RpoHistory.Breach:
       description: With a `merged_count` above 1, it stands for that many breaches and the times between them
       type: object

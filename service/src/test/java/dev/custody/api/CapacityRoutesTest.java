@@ -31,13 +31,30 @@ class CapacityRoutesTest {
                         "north",
                         30_000,
                         70_000,
-                        Duration.ofDays(7).toSeconds(),
+                        Duration.ofDays(7).minusHours(300 - 199).toSeconds(),
                         2_400L,
                         70_000 / 2_400.0,
                         "a",
                         30.0,
                         List.of("b"),
                         List.of()));
+    }
+
+    @Test
+    void doesNotCountTheRebuildOfALostNodeAsGrowth() {
+        UsageHistory history = UsageHistory.EMPTY;
+        for (int hour = 0; hour < 4; hour++) {
+            history = history.addSample(
+                    List.of(createNode("a", true, hour < 2 ? 1_000 : 7_000), createNode("b", hour < 2, 6_000)),
+                    hour * HOUR_MILLIS);
+        }
+
+        assertThat(describeCapacity(history, 4, createNode("a", true, 7_000), createNode("b", false, 6_000))
+                        .growthBytesPerDay())
+                .isZero();
+        assertThat(describeCapacity(history, 4, createNode("a", true, 1_000), createNode("b", true, 6_000))
+                        .growthBytesPerDay())
+                .isZero();
     }
 
     @Test

@@ -194,7 +194,7 @@ final class FakeRegion implements Region, GroupClient {
             case GroupRequest.FindTimeline find ->
                 new GroupReply.Timeline(RecoveryTimeline.createForActivation(find.requestId(), 1, List.of(), null, 0));
             case GroupRequest.GetRpoHistory query ->
-                new GroupReply.RpoRecord(group.rpoHistory.selectSince(query.sinceMillis()));
+                new GroupReply.RpoRecord(group.rpoHistory.selectSince(query.sinceMillis()), 0, List.of());
             case GroupRequest.ListRepairs _ -> new GroupReply.Repairs(group.repairs);
             case GroupRequest.ApplySpec apply -> applySpec(group, apply);
             case GroupRequest.StandDown command -> {

@@ -42,7 +42,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The token allows {@code web-*} and {@code shop}. The group {@code payroll} is another team's. */
 class LimitedTokenTest {
@@ -240,34 +239,44 @@ class LimitedTokenTest {
     }
 
     /** The other region's job of that ID has left the copy of a backup here. */
-    @Test
-    @ExpectedToFail(value = "each region numbers its own jobs", withExceptions = AssertionError.class)
-    void separatesTheBackupsOfTwoRegionsJobsWithOneRequestId() {
+    @ParameterizedTest
+    @ValueSource(strings = {"delete_backup", "unhold_backup"})
+    void separatesTheBackupsOfTwoRegionsJobsWithOneRequestId(String action) {
         submitPayrollJob();
         addRecordsOfJob("incident", "payroll");
-        addRecordsOfJob("incident", "shop");
+        addRecordsOfJob("incident", "shop", "south", "web-team");
         api.authorization = unlimitedAuthorization;
+        String body =
+                "{'request_id': 'cleanup', 'action': '%s', 'backups': {'created_by': 'incident'}}".formatted(action);
 
-        assertThat(api.get("/v1/backups?created_by=incident", BackupList.class).backups())
-                .extracting(BackupView::group)
-                .containsExactly("payroll");
+        assertThat(api.expectError("POST", "/v1/jobs", body, ApiError.Code.REFUSED))
+                .contains("north=[operator]", "south=[web-team]");
+        assertThat(api.jobStore.findJob("cleanup")).isNull();
+
+        // The two halves of one operator's plan.
+        addRecordsOfJob("incident", "shop", "south", "operator");
+        assertThat(api.post("/v1/jobs", body, JobView.class).results()).hasSize(2);
+    }
+
+    private void addRecordsOfJob(String jobKey, String groupName) {
+        addRecordsOfJob(jobKey, groupName, "north", "operator");
     }
 
     /** Adds a backup and an audit event under the request ID that the job sends to its group. */
-    private void addRecordsOfJob(String jobKey, String groupName) {
+    private void addRecordsOfJob(String jobKey, String groupName, String regionName, String operator) {
         String requestId = api.jobStore.findJob(jobKey).formatRowRequestId(0);
         FakeRegion.Group group = api.region.getGroup(groupName);
         group.backups = List.of(new Backup(
                 groupName + ".e1-0000002a",
                 groupName,
-                "north",
+                regionName,
                 1,
                 List.of(1L),
                 new UUID(1, 1),
                 0,
                 1,
                 requestId,
-                "operator",
+                operator,
                 group.spec,
                 0,
                 null,

@@ -8,16 +8,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReportRoutesTest {
     @AutoClose
     private final ApiFixture api = new ApiFixture();
 
     @Test
-    @ExpectedToFail(
-            value = "only the selection of all groups includes deleted ones",
-            withExceptions = AssertionError.class)
     void listsADeletedGroupThatIsSelectedByName() {
         api.createGroups("orders");
         api.region.getGroup("orders").deleted = true;

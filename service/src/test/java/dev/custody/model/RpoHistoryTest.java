@@ -2,6 +2,7 @@ package dev.custody.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -73,5 +74,23 @@ class RpoHistoryTest {
                             endMillis - 5_000, endMillis, 65_000, 60_000, RpoHistory.Cause.PAUSED, null));
         }
         return history;
+    }
+
+    @Test
+    void givesEachIncarnationItsOwnBreachesAndLag() {
+        RpoHistory history = RpoHistory.EMPTY
+                .withSegment(
+                        RpoHistory.Segment.createEmpty(0, 5_000, RpoHistory.Cause.PAUSED)
+                                .extendTo(9_000, 14_000),
+                        0)
+                .withSegment(RpoHistory.Segment.createEmpty(10_000, 5_000, null).extendTo(20_000, 1_000), 3);
+
+        var parts = history.splitByIncarnation(3);
+
+        assertThat(parts.get(0L).breaches()).hasSize(1);
+        assertThat(parts.get(3L).breaches()).isEmpty();
+        assertThat(parts.get(3L).lag())
+                .allMatch(series -> series.maxAgesMillis().equals(List.of(1_000L)));
+        assertThat(history.splitByIncarnation(5).get(5L)).isEqualTo(RpoHistory.EMPTY);
     }
 }

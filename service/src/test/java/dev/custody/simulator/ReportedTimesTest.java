@@ -18,7 +18,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The records from which {@code report rto} and {@code report rpo} take their figures. */
 final class ReportedTimesTest {
@@ -40,9 +39,6 @@ final class ReportedTimesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a region that holds custody does not probe its peer before a takeover",
-            withExceptions = AssertionError.class)
     void takeoverBeforeACutIsNoticedDoesNotClaimEveryWrite() {
         pair.link.setDropFilter(_ -> true);
         pair.south.forceTakeover(GROUP_NAME);
@@ -50,7 +46,7 @@ final class ReportedTimesTest {
 
         assertThat(runJobAndFindTimeline(pair.north, JobAction.TAKEOVER, GROUP_NAME)
                         .snapshotAgeMillis())
-                .isNotEqualTo(0L);
+                .isNull();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
@@ -17,7 +18,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The recorded history of a group with an RPO of 60 s, against the times at which the test wrote and cut. */
 class RpoHistoryRecordingTest {
@@ -168,7 +168,6 @@ class RpoHistoryRecordingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the record belongs to the name", withExceptions = AssertionError.class)
     void newGroupDoesNotInheritRecordOfDeletedGroupWithItsName() {
         GroupSpec spec = pair.north.awaitDetail(GROUP_NAME).spec();
         runFor(Duration.ofMinutes(1));
@@ -183,7 +182,20 @@ class RpoHistoryRecordingTest {
                 .isEqualTo(Outcome.DONE);
         pair.awaitMirrored();
 
-        assertThat(readHistory(pair.north).recorded()).allMatch(period -> period.startMillis() >= creationMillis);
+        runFor(Duration.ofSeconds(10));
+
+        GroupReply.RpoRecord record = pair.north.awaitReply(GROUP_NAME, new GroupRequest.GetRpoHistory(0));
+        assertThat(record.history().recorded()).isNotEmpty().allMatch(period -> period.startMillis() >= creationMillis);
+        assertThat(record.formerGroups()).singleElement().satisfies(former -> {
+            assertThat(former.hasKnownLabels()).isTrue();
+            assertThat(former.history().recorded())
+                    .isNotEmpty()
+                    .allMatch(period -> period.endMillis() < creationMillis);
+        });
+        assertThat(pair.south
+                        .awaitReply(GROUP_NAME, new GroupRequest.GetRpoHistory(0))
+                        .incarnation())
+                .isEqualTo(record.incarnation());
     }
 
     private static void assertRecorded(RpoHistory history, long startMillis, long endMillis) {

@@ -12,12 +12,14 @@ import dev.custody.model.CommandResult;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
 import dev.custody.model.JobAction;
+import dev.custody.model.JobTarget;
 import dev.custody.model.Outcome;
 import dev.custody.model.Protection;
 import dev.custody.model.RefusalReason;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group's custody changes again before a resync has ended. */
 final class TakeoverDuringResyncTest {
@@ -28,12 +30,24 @@ final class TakeoverDuringResyncTest {
         checkRetryIsRefused(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1_100})
+    void retriedResyncDoesNotYieldToLaterTakeoverOfABusyGroup(int laterRequestCount) {
+        checkRetryIsRefused(laterRequestCount);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "the peer knows a takeover's time only from its request table",
-            withExceptions = AssertionError.class)
-    void retriedResyncDoesNotYieldToLaterTakeoverOfABusyGroup() {
-        checkRetryIsRefused(300);
+    void resyncThatWaitsForTheLinkDoesNotYieldToTakeoverJustAfterItsSubmission() {
+        pair.link.setDropFilter(_ -> true);
+        String requestId = BackupFixture.startJob(pair.north, JobAction.RESYNC, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofMillis(200));
+        pair.south.forceTakeover(GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(1));
+        pair.link.setDropFilter(_ -> false);
+
+        CommandResult result = BackupFixture.awaitResult(pair.north, requestId);
+
+        assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.EPOCH_CHANGED);
     }
 
     private void checkRetryIsRefused(int laterRequestCount) {

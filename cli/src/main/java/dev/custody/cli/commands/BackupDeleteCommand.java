@@ -96,6 +96,11 @@ final class BackupDeleteCommand extends BulkBackupCommand {
         BackupSelection matches = BackupSelection.selectIds(backupIds);
         BackupListing copies = BackupListing.queryBackups(regions, matches.selectGroups(), matches, output);
         checkRegionsAnswered(copies.source());
+        // A region sees the ambiguity itself only if it stores copies of the other's backups.
+        String ambiguity = selectionOptions.requireSelection().findAmbiguity(copies.backups());
+        if (ambiguity != null) {
+            throw new ApiException(ApiError.Code.REFUSED, ambiguity);
+        }
         checkHolds(copies.backups());
         var preview = new BackupDeletionPreview(
                 jobs, copies, selectionOptions.reportDisputedGroups(regions, this::reportIncomplete));

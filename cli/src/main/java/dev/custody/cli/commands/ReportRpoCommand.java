@@ -11,6 +11,7 @@ import dev.custody.cli.report.Report;
 import dev.custody.cli.report.ReportOptions;
 import dev.custody.cli.report.ReportTable;
 import dev.custody.cli.report.RpoCompliance;
+import dev.custody.cli.report.RpoSelection;
 import dev.custody.cli.report.TimelineChart;
 import dev.custody.model.NameLists;
 import dev.custody.model.RpoHistory;
@@ -18,12 +19,13 @@ import dev.custody.model.RpoHistory.Period;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +43,7 @@ final class ReportRpoCommand extends ClusterCommand {
     /** {@code rpoSeconds} is the longest RPO that applied in the window, and {@code minRpoSeconds} the shortest. */
     record GroupRow(
             String group,
+            boolean deleted,
             @Nullable Double rpoSeconds,
             @Nullable Double minRpoSeconds,
             double withinRpoPercent,
@@ -48,7 +51,11 @@ final class ReportRpoCommand extends ClusterCommand {
             double breachSeconds,
             double unknownSeconds,
             int breachCount,
-            List<RpoHistory.Breach> breaches) {}
+            List<RpoHistory.Breach> breaches) {
+        private String formatGroup() {
+            return formatName(group, deleted);
+        }
+    }
 
     /** {@code breach} is null in the only CSV row of a group that had none. */
     private record BreachRow(GroupRow group, RpoHistory.@Nullable Breach breach) {
@@ -85,15 +92,19 @@ final class ReportRpoCommand extends ClusterCommand {
                             .formatted(since, Instant.ofEpochMilli(requestedEndMillis)));
         }
         var window = new Period(since.toEpochMilli(), requestedEndMillis);
-        List<String> names = cluster.selectGroups(selection).groups().stream()
+        Set<String> names = cluster.queryGroups(selection).groups().stream()
                 .map(MergedGroup::name)
-                .toList();
+                .collect(Collectors.toSet());
+        // A deleted group's labels are only in its record.
+        GroupSelection candidates =
+                selection.names().isEmpty() ? GroupSelection.ALL : GroupSelection.selectNames(selection.names());
         RegionResponses<RpoHistoryList> lists = cluster.queryRegions(region -> region.sendRequest(
                 "/v1/reports/rpo?ignore_missing=true&since_millis=" + window.startMillis(),
-                selection.all() ? selection : GroupSelection.selectNames(names),
+                candidates,
                 RpoHistoryList.class));
         List<String> warnings = new ArrayList<>(lists.failures().values());
-        Map<String, List<RpoHistoryList.Entry>> entries = new HashMap<>();
+        Map<String, List<RpoHistoryList.Entry>> entries = new TreeMap<>();
+        names.forEach(name -> entries.put(name, new ArrayList<>()));
         lists.responses().forEach((region, list) -> {
             list.groups()
                     .forEach(entry -> entries.computeIfAbsent(entry.group(), _ -> new ArrayList<>())
@@ -103,34 +114,44 @@ final class ReportRpoCommand extends ClusterCommand {
                         .formatted(NameLists.abbreviateNames(list.unavailableGroups()), region));
             }
         });
+        List<RpoCompliance> groups = new ArrayList<>();
+        List<GroupRow> rows = new ArrayList<>();
+        entries.forEach((name, records) -> {
+            for (var incarnation : RpoSelection.selectIncarnations(selection, names.contains(name), records)) {
+                RpoCompliance group = RpoCompliance.mergeHistories(
+                        formatName(name, incarnation.isDeleted()), window, incarnation.histories());
+                if (!incarnation.isDeleted() || !group.recorded().isEmpty()) {
+                    groups.add(group);
+                    rows.add(describeGroup(name, incarnation.isDeleted(), group));
+                }
+            }
+        });
+        checkMatches(cluster, selection, entries.keySet(), rows);
         warnings.forEach(this::reportIncomplete);
-        Set<String> existingNames = Set.copyOf(names);
-        Stream<String> deletedNames = entries.keySet().stream().filter(name -> !existingNames.contains(name));
-        List<RpoCompliance> groups = Stream.concat(names.stream(), deletedNames)
-                .sorted()
-                .map(name -> mergeEntries(name, window, entries.getOrDefault(name, List.of())))
-                .filter(group -> existingNames.contains(group.group())
-                        || !group.recorded().isEmpty())
-                .toList();
-        var document = new Document(
-                window.startMillis(),
-                window.endMillis(),
-                groups.stream().map(ReportRpoCommand::describeGroup).toList(),
-                warnings);
+        var document = new Document(window.startMillis(), window.endMillis(), rows, warnings);
         reportOptions.printReport(output, document, createReport(document, groups));
         return ExitCode.DONE;
     }
 
-    private static RpoCompliance mergeEntries(String name, Period window, List<RpoHistoryList.Entry> entries) {
-        return RpoCompliance.mergeHistories(
-                name,
-                window,
-                entries.stream().map(RpoHistoryList.Entry::history).toList());
+    /** Throws the usual error for an unknown name or an empty match, unless a deleted group's record stands for it. */
+    private static void checkMatches(
+            ClusterClient cluster, GroupSelection selection, Set<String> knownNames, List<GroupRow> rows) {
+        List<String> otherNames = selection.names().stream()
+                .filter(name -> !knownNames.contains(name))
+                .toList();
+        if (rows.isEmpty() || !otherNames.isEmpty()) {
+            var _ = cluster.selectGroups(rows.isEmpty() ? selection : GroupSelection.selectNames(otherNames));
+        }
     }
 
-    private static GroupRow describeGroup(RpoCompliance group) {
+    private static String formatName(String groupName, boolean isDeleted) {
+        return isDeleted ? groupName + " (deleted)" : groupName;
+    }
+
+    private static GroupRow describeGroup(String groupName, boolean isDeleted, RpoCompliance group) {
         return new GroupRow(
-                group.group(),
+                groupName,
+                isDeleted,
                 group.rposMillis().isEmpty() ? null : group.rposMillis().getLast() / 1000.0,
                 group.rposMillis().isEmpty() ? null : group.rposMillis().getFirst() / 1000.0,
                 group.computeWithinPercent(),
@@ -179,7 +200,7 @@ final class ReportRpoCommand extends ClusterCommand {
         var breachTable = new ReportTable<>(
                         "Breaches",
                         breachRows.stream().filter(row -> row.breach() != null).toList())
-                .addName("group", row -> row.group().group());
+                .addName("group", row -> row.group().formatGroup());
         return new Report(
                 "RPO compliance",
                 summary,
@@ -189,7 +210,7 @@ final class ReportRpoCommand extends ClusterCommand {
     }
 
     private static <T> ReportTable<T> addGroupColumns(ReportTable<T> table, Function<T, GroupRow> getGroup) {
-        return table.addName("group", row -> getGroup.apply(row).group())
+        return table.addName("group", row -> getGroup.apply(row).formatGroup())
                 .addNumber("rpo", "seconds", row -> getGroup.apply(row).rpoSeconds(), Formats::formatDuration)
                 .addNumber(
                         "within_rpo",

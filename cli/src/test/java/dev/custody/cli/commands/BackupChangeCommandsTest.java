@@ -3,12 +3,14 @@ package dev.custody.cli.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.Json;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
@@ -55,6 +57,16 @@ class BackupChangeCommandsTest {
         answerJobs(cluster.north, createRow(BACKUP_ID, null));
         answerJobs(cluster.south, createRow(BACKUP_ID, null));
         cluster.setGroups(List.of(createGroup(CustodyState.STANDBY, 2)), List.of(createGroup(CustodyState.ACTIVE, 2)));
+    }
+
+    @Test
+    void deletesNothingIfEachRegionHasAnotherOperatorsJobOfThatId() {
+        ObjectNode southBackup = Json.MAPPER.valueToTree(ApiSamples.createBackup(OTHER_ID, "south"));
+        southBackup.put("region", "south").put("operator", "bob");
+        storeCopy(cluster.south, Json.MAPPER.convertValue(southBackup, BackupView.class));
+        answerJobs(cluster.south, createRow(OTHER_ID, null));
+
+        assertRefusal("backup delete --created-by incident --yes", ExitCode.REFUSED);
     }
 
     @Test

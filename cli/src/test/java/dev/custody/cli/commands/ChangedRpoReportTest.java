@@ -12,7 +12,9 @@ import dev.custody.model.RpoHistory.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,7 +39,7 @@ class ChangedRpoReportTest {
         RpoHistory history =
                 RpoHistory.EMPTY.withSegment(Segment.createEmpty(startMillis, 5_000, RpoHistory.Cause.PAUSED)
                         .extendTo(startMillis + 30_000, 35_000));
-        var entry = new RpoHistoryList.Entry("deleted", null, history);
+        var entry = new RpoHistoryList.Entry("deleted", null, history, 0, Map.of(), List.of());
         cluster.setGroups(List.of(createView("orders", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)), List.of());
         cluster.north.setHandler(
                 "/v1/reports/rpo",
@@ -55,6 +57,60 @@ class ChangedRpoReportTest {
 
         assertThat(rows.findValuesAsText("group")).containsExactly("deleted", "orders");
         assertThat(rows.findValuesAsText("breach_count")).containsExactly("1", "0");
+    }
+
+    /** North has recorded two deleted groups named orders, and south the present one, which has no label. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            orders              | orders true 1, orders true 2, orders false 0
+            shop                | shop true 1
+            --selector team=a   | orders true 1, orders true 2, shop true 1
+            --selector team=b   | orders true 1
+            """)
+    void listsEachSelectedDeletedGroupInARowOfItsOwn(String selection, String expectedRows) throws IOException {
+        Map<String, String> labels = Map.of("team", "a");
+        var formerGroups = List.of(
+                new RpoHistoryList.FormerGroup(0, null, createBreaches(1)),
+                new RpoHistoryList.FormerGroup(1, labels, createBreaches(2)));
+        var northEntries = List.of(
+                new RpoHistoryList.Entry("orders", 5_000L, RpoHistory.EMPTY, 3, Map.of(), formerGroups),
+                new RpoHistoryList.Entry("shop", 5_000L, createBreaches(1), 0, labels, List.of()));
+        var southEntry = new RpoHistoryList.Entry("orders", 5_000L, RpoHistory.EMPTY, 3, Map.of(), List.of());
+        boolean selectsShop = selection.equals("shop");
+        cluster.setGroups(
+                selectsShop
+                        ? List.of()
+                        : List.of(createView("orders", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)),
+                List.of());
+        List<RpoHistoryList.Entry> selectedEntries = northEntries.stream()
+                .filter(entry -> selection.startsWith("--") || entry.group().equals(selection))
+                .toList();
+        cluster.north.setHandler("/v1/reports/rpo", _ -> new RpoHistoryList("north", 0, selectedEntries, List.of()));
+        cluster.south.setHandler(
+                "/v1/reports/rpo",
+                _ -> new RpoHistoryList("south", 0, selectsShop ? List.of() : List.of(southEntry), List.of()));
+
+        List<String> rows = new ArrayList<>();
+        cluster.runCommand("report rpo %s --since 2020-01-01 --json".formatted(selection))
+                .parseJson()
+                .required("groups")
+                .forEach(row -> rows.add("%s %s %s"
+                        .formatted(
+                                row.required("group").asText(),
+                                row.required("deleted"),
+                                row.required("breach_count"))));
+
+        assertThat(String.join(", ", rows)).isEqualTo(expectedRows);
+    }
+
+    private static RpoHistory createBreaches(int breachCount) {
+        RpoHistory history = RpoHistory.EMPTY;
+        for (int index = 0; index < breachCount; index++) {
+            long startMillis = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli() + 60_000L * index;
+            history = history.withSegment(Segment.createEmpty(startMillis, 5_000, RpoHistory.Cause.PAUSED)
+                    .extendTo(startMillis + 30_000, 35_000));
+        }
+        return history;
     }
 
     @ParameterizedTest
@@ -78,7 +134,7 @@ class ChangedRpoReportTest {
                         Segment.createEmpty(startMillis + 60_000, 60_000, null).extendTo(startMillis + 120_000, 15_000))
                 .withSegment(
                         Segment.createEmpty(startMillis + 120_000, 5_000, null).extendTo(startMillis + 180_000, 0));
-        var entry = new RpoHistoryList.Entry("orders", 5_000L, history);
+        var entry = new RpoHistoryList.Entry("orders", 5_000L, history, 0, Map.of(), List.of());
         cluster.setGroups(List.of(createView("orders", CustodyState.ACTIVE, 1, Protection.PROTECTED, 0.0)), List.of());
         cluster.north.setHandler(
                 "/v1/reports/rpo", _ -> new RpoHistoryList("north", startMillis + 120_000, List.of(entry), List.of()));

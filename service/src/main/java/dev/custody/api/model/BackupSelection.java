@@ -6,11 +6,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.custody.model.Backup;
 import dev.custody.model.Names;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +89,25 @@ public record BackupSelection(
         return matchesBackup(backup)
                 || (backup.groupLabelsEstimated()
                         && matchesBackup(backup, backup.spec().labels()));
+    }
+
+    /**
+     * Each region numbers its own jobs, so two operators can each have used {@link #createdBy} in one region. Returns the message of a
+     * refusal if {@code matches} show that, and null otherwise.
+     */
+    public @Nullable String findAmbiguity(Collection<BackupView> matches) {
+        if (createdBy == null || !ids.isEmpty()) {
+            return null;
+        }
+        Map<String, Set<String>> operatorsByRegion = new TreeMap<>();
+        matches.forEach(backup -> operatorsByRegion
+                .computeIfAbsent(backup.region(), _ -> new TreeSet<>())
+                .add(backup.operator()));
+        List<Set<String>> operators = List.copyOf(operatorsByRegion.values());
+        return operators.size() > 1 && Collections.disjoint(operators.getFirst(), operators.getLast())
+                ? "request ID \"%s\" has made backups for different operators in the two regions (%s), so nothing was changed; select one operator's backups by their IDs or labels, which `custody backup list --created-by %1$s --json` shows"
+                        .formatted(createdBy, operatorsByRegion)
+                : null;
     }
 
     private boolean matchesBackup(BackupView backup, Map<String, String> labels) {

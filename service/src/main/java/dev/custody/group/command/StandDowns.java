@@ -77,6 +77,8 @@ final class StandDowns {
         /** The earliest time, by this node's clock, at which the peer is assumed to have made its latest report. */
         private long reportTimeMillis;
 
+        private boolean hasRepeatedQuery;
+
         StandDownAction(GroupRequest.StandDown request) {
             this.request = request;
         }
@@ -145,7 +147,17 @@ final class StandDowns {
             if (run.refuseIfPresent(rules.checkPeerEpoch(peer, request.expectedPeerEpoch()), peerTakeoverId)) {
                 return;
             }
-            if (plan == null && isActiveSinceSubmission(report)) {
+            boolean isLaterCustody = plan == null && isActiveSinceSubmission(report, reportTimeMillis);
+            if (plan == null
+                    && !isLaterCustody
+                    && !hasRepeatedQuery
+                    && isActiveSinceSubmission(report, context.getLoop().getWallClockMillis())) {
+                // The query may have waited for the link. A second one dates the report to within a round trip.
+                hasRepeatedQuery = true;
+                checkPeer(run, check.countedForkId(), check.grantedBytes());
+                return;
+            }
+            if (isLaterCustody) {
                 run.refuseIfPresent(rules.refuseLaterTakeover(peer), peerTakeoverId);
                 return;
             }
@@ -205,7 +217,7 @@ final class StandDowns {
         }
 
         /** A job that was submitted during a cut has recorded no custody of the peer. Each age comes from one region's clocks. */
-        private boolean isActiveSinceSubmission(PeerReport report) {
+        private boolean isActiveSinceSubmission(PeerReport report, long answerMillis) {
             Long custodyAgeMillis = report.custodyAgeMillis();
             return request.expectedPeerEpoch() == null
                     && request.expectedPeerTakeoverId() == null
@@ -213,7 +225,7 @@ final class StandDowns {
                     && report.record().custody().isActive()
                     && report.record().custody().epoch() > request.attempt().expectedEpoch()
                     && custodyAgeMillis != null
-                    && reportTimeMillis - custodyAgeMillis > request.submitTimeMillis();
+                    && answerMillis - custodyAgeMillis > request.submitTimeMillis();
         }
 
         private @Nullable PlanRules findPlanRules() {

@@ -82,6 +82,9 @@ record TakeoverAction(
         StoredBackup backup = context.getProposed().findRecoveryBackup();
         String backupId = backup == null ? null : backup.label().id();
         boolean hasPeerAnswered = reachablePeer != null || (planned != null && mirror.isPeerReachable());
+        boolean isStandby = getCustody().current().isStandby();
+        boolean wasFollowed = !isStandby && isFollowing(getCustody().peer()) && mirror.isPeerReachable();
+        Long snapshotAgeMillis = isStandby ? mirror.findSnapshotAgeMillis(hasPeerAnswered) : null;
         run.finish(
                 describeResult(epoch, hasPeerAnswered),
                 entry -> new GroupCommand.TakeOver(
@@ -89,17 +92,30 @@ record TakeoverAction(
                         context.generateId(),
                         backupId,
                         mirror.isPeerReachable(),
-                        createTimeline(run, epoch, findSnapshotAgeMillis(hasPeerAnswered))));
+                        createTimeline(run, epoch, snapshotAgeMillis)));
+        if (wasFollowed && !run.attempt().dryRun()) {
+            confirmSnapshotAge(run.attempt().requestId());
+        }
     }
 
-    /** A region that holds custody lacks whatever its peer has written, which is unknown unless the peer answers as its standby. */
-    private @Nullable Long findSnapshotAgeMillis(boolean hasPeerAnswered) {
-        if (getCustody().current().isStandby()) {
-            return mirror.findSnapshotAgeMillis(hasPeerAnswered);
-        }
-        PeerRecord peer = getCustody().peer();
-        boolean isFollowed = peer != null && peer.custody().isStandby() && !peer.atFork();
-        return isFollowed && mirror.isPeerReachable() ? 0L : null;
+    /**
+     * A region that holds custody lacks whatever its peer has written, which is unknown until the peer answers as its standby.
+     * The query follows the takeover, so that it does not delay the release of held writes.
+     */
+    private void confirmSnapshotAge(String requestId) {
+        mirror.readFreshReport(GroupMirror.PEER_CHECK_TIMEOUT, report -> {
+            RecoveryTimeline timeline = context.getProposed().findActiveTimeline();
+            if (report != null
+                    && isFollowing(report.record())
+                    && timeline != null
+                    && timeline.requestId().equals(requestId)) {
+                context.propose(new GroupCommand.RecordTimeline(timeline.withSnapshotAge(0), null));
+            }
+        });
+    }
+
+    private static boolean isFollowing(@Nullable PeerRecord peer) {
+        return peer != null && peer.custody().isStandby() && !peer.atFork();
     }
 
     /** An active region's servers go on running. Its hooks run again, because the peer's may have run since. */

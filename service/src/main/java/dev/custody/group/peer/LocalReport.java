@@ -8,7 +8,6 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
 import dev.custody.group.state.GroupState;
-import dev.custody.group.state.RequestTable;
 import dev.custody.mirror.BranchReport;
 import dev.custody.mirror.ChangeSize;
 import dev.custody.mirror.CopyOffer;
@@ -135,10 +134,13 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 includesHosts ? measureCustodyAgeMillis(state) : null);
     }
 
+    /** If the history has dropped the activation, the oldest later event understates the age, which can only refuse a stand-down. */
     private @Nullable Long measureCustodyAgeMillis(GroupState state) {
-        RequestTable.Entry entry =
-                state.getRequests().findEntry(state.getCustody().current().requestId());
-        return entry == null ? null : context.getLoop().getWallClockMillis() - entry.timeMillis();
+        return state.listHistory().stream()
+                .filter(event -> event.epoch() == state.getCustody().current().epoch())
+                .findFirst()
+                .map(event -> context.getLoop().getWallClockMillis() - event.timeMillis())
+                .orElse(null);
     }
 
     private boolean isTakeoverPending() {

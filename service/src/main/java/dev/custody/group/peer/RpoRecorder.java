@@ -1,17 +1,21 @@
 package dev.custody.group.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.RpoMark;
+import dev.custody.mirror.Layout;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.RpoHistory;
 import dev.custody.model.RpoHistory.Cause;
 import dev.custody.model.RpoHistory.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,10 +124,28 @@ public final class RpoRecorder {
     }
 
     /** Describes the proposed state, and the time since its last segment. */
-    public RpoHistory describeHistory() {
+    public GroupReply.RpoRecord describeHistory(long sinceMillis) {
         advance(context.getLoop().getMonotonicMillis());
-        RpoHistory history = context.getProposed().getRpoHistory();
-        return segment == null ? history : history.withSegment(limitToFeatureLevel(segment));
+        GroupState state = context.getProposed();
+        RpoHistory history =
+                segment == null ? state.getRpoHistory() : state.extendRpoHistory(limitToFeatureLevel(segment));
+        Layout layout = state.getChain().getLayout();
+        long incarnation =
+                layout != null ? layout.getIncarnation() : requireNonNullElse(history.findLatestIncarnation(), 0L);
+        Layout.Deletion deletion = layout == null ? null : layout.lastDeletion();
+        Map<Long, RpoHistory> parts = history.splitByIncarnation(incarnation);
+        RpoHistory present = requireNonNull(parts.remove(incarnation));
+        List<GroupReply.FormerRpoRecord> formerRecords = new ArrayList<>();
+        parts.forEach((formerIncarnation, part) -> {
+            boolean hasKnownLabels = deletion != null && deletion.previousEpoch() == formerIncarnation;
+            formerRecords.add(new GroupReply.FormerRpoRecord(
+                    formerIncarnation,
+                    hasKnownLabels,
+                    hasKnownLabels ? requireNonNull(deletion).labels() : Map.of(),
+                    part.selectSince(sinceMillis)));
+        });
+        formerRecords.removeIf(record -> record.history().recorded().isEmpty());
+        return new GroupReply.RpoRecord(present.selectSince(sinceMillis), incarnation, formerRecords);
     }
 
     /**

@@ -212,7 +212,17 @@ public sealed interface GroupReply {
     record ServerChanged(@Wire(1) @Nullable String refusal) implements GroupReply {}
 
     @Wire(502)
-    record RpoRecord(@Wire(1) RpoHistory history) implements GroupReply {}
+    record RpoRecord(
+            @Wire(1) RpoHistory history,
+            @Wire(2) long incarnation,
+            @Wire(3) List<FormerRpoRecord> formerGroups) implements GroupReply {}
+
+    /** The record of another group that has had the name. Only the last deleted one's {@code labels} are known. */
+    record FormerRpoRecord(
+            @Wire(1) long incarnation,
+            @Wire(2) boolean hasKnownLabels,
+            @Wire(3) Map<String, String> labels,
+            @Wire(4) RpoHistory history) {}
 
     @Wire(503)
     record Timeline(@Wire(1) @Nullable RecoveryTimeline timeline) implements GroupReply {}

@@ -431,6 +431,14 @@ public final class GroupState {
         return rpoHistory;
     }
 
+    /** Returns the history with {@code segment}, and changes nothing. */
+    public RpoHistory extendRpoHistory(RpoHistory.Segment segment) {
+        Layout layout = chain.getLayout();
+        return layout == null
+                ? rpoHistory.withSegment(segment)
+                : rpoHistory.withSegment(segment, layout.getIncarnation());
+    }
+
     public @Nullable RpoMark findRpoMark() {
         return rpoMark;
     }
@@ -727,7 +735,7 @@ public final class GroupState {
                 timelines.putTimeline(begin.timeline());
             }
             case GroupCommand.RecordRpo record -> {
-                record.segments().forEach(segment -> rpoHistory = rpoHistory.withSegment(segment));
+                record.segments().forEach(segment -> rpoHistory = extendRpoHistory(segment));
                 rpoMark = record.mark();
             }
             case GroupCommand.RecordTimeline record -> timelines.putTimeline(record.timeline());
