@@ -16,4 +16,7 @@ The check needs both regions upgraded.
 And a query that had waited for the link dated its answer up to a second too early. If the verdict depends on that, the query is now repeated once.
 The tests are `retriedResyncDoesNotYieldToLaterTakeoverOfABusyGroup` and `resyncThatWaitsForTheLinkDoesNotYieldToTakeoverJustAfterItsSubmission`.
 
+**Found by the simulator** (seed 41 of `keepsScheduledPointsUnderFaults`, after the second fix had changed its schedule): once the survivor's clock had stepped back, every new resync without a peer's epoch was refused.
+A primary now remembers its count of request records when it first reads a takeover, and a job that was submitted at a higher count skips the comparison of clocks (`newResyncYieldsAlthoughThePeersClockDatesItsTakeoverInTheFuture`).
+
 **What remains** is a takeover that follows the submission by less than the query's one-way delay. Without synchronized clocks, that run looks to both regions like one in which the takeover came first and the delays of query and answer were swapped. `peer_epochs`, which the CLI sends, has no such window.

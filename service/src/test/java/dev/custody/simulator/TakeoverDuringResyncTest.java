@@ -50,6 +50,19 @@ final class TakeoverDuringResyncTest {
         assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.EPOCH_CHANGED);
     }
 
+    @Test
+    void newResyncYieldsAlthoughThePeersClockDatesItsTakeoverInTheFuture() {
+        pair.south.forceTakeover(GROUP_NAME);
+        pair.south.region().listNodes().forEach(node -> node.getProcess().loop().stepWallClock(Duration.ofHours(-1)));
+        pair.awaitStatus(pair.north, GroupReply.Status::splitBrainRisk);
+        BackupFixture.awaitResult(pair.north, BackupFixture.startJob(pair.north, JobAction.RESYNC, JobTarget.NONE));
+
+        CommandResult result = BackupFixture.awaitResult(
+                pair.north, BackupFixture.startJob(pair.north, JobAction.RESYNC, JobTarget.NONE));
+
+        assertThat(result.outcome()).as("%s", result).isEqualTo(Outcome.DONE);
+    }
+
     private void checkRetryIsRefused(int laterRequestCount) {
         pair.cutLink();
         pair.runJob(pair.south, JobAction.TAKEOVER);

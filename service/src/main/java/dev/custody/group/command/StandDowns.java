@@ -56,6 +56,11 @@ final class StandDowns {
     /** Set from the end of a stand-down's stop phase until its seal. */
     private @Nullable StopResult unstoppedServersAtSeal;
 
+    /** A takeover of the peer, and the number of request records when this primary first read it. */
+    private record SeenTakeover(UUID takeoverId, long requestRecordCount) {}
+
+    private @Nullable SeenTakeover seenTakeover;
+
     StandDowns(
             PrimaryContext context,
             GroupMirror mirror,
@@ -147,8 +152,9 @@ final class StandDowns {
             if (run.refuseIfPresent(rules.checkPeerEpoch(peer, request.expectedPeerEpoch()), peerTakeoverId)) {
                 return;
             }
-            boolean isLaterCustody = plan == null && isActiveSinceSubmission(report, reportTimeMillis);
-            if (plan == null
+            boolean mayBeLater = plan == null && !wasSeenBeforeSubmission(peerTakeoverId);
+            boolean isLaterCustody = mayBeLater && isActiveSinceSubmission(report, reportTimeMillis);
+            if (mayBeLater
                     && !isLaterCustody
                     && !hasRepeatedQuery
                     && isActiveSinceSubmission(report, context.getLoop().getWallClockMillis())) {
@@ -214,6 +220,15 @@ final class StandDowns {
             run.finish(
                     result,
                     entry -> new GroupCommand.BeginStandDown(entry, demotion, size.deltaBytes(), size.adoptsBranch()));
+        }
+
+        /** Reads no clock, so a clock that has stepped cannot refuse one new request after another. */
+        private boolean wasSeenBeforeSubmission(UUID peerTakeoverId) {
+            if (seenTakeover == null || !seenTakeover.takeoverId().equals(peerTakeoverId)) {
+                seenTakeover = new SeenTakeover(
+                        peerTakeoverId, context.getProposed().getRequests().getRecordCount());
+            }
+            return seenTakeover.requestRecordCount() < request.attempt().requestRecordCount();
         }
 
         /** A job that was submitted during a cut has recorded no custody of the peer. Each age comes from one region's clocks. */
