@@ -24,7 +24,13 @@ record BodySummary(@Nullable String requestId, boolean dryRun, String text) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 String name = parser.currentName();
                 if (token == JsonToken.FIELD_NAME && name.equals("parameters")) {
-                    parser.nextToken();
+                    // A server is an array's element. A label or a selector can have that key too, with a string.
+                    boolean isInMap = parser.getParsingContext().getParent().inObject();
+                    if (parser.nextToken().isScalarValue() && isInMap && text.getBuffer().length() <= maxTextLength) {
+                        generator.writeFieldName(name);
+                        generator.copyCurrentEvent(parser);
+                        generator.flush();
+                    }
                     parser.skipChildren();
                     continue;
                 }

@@ -77,6 +77,10 @@ final class GroupFileApplier {
                         group.sources().values().forEach(source -> CallerScope.checkGroup(source.getGroupName())));
         ChangeScope scope = ChangeScope.createForApply(groups.keySet());
         call.setRequestSubject(() -> digestSpecs(groups.values()));
+        RecordedRequest recordedRequest = call.findRecordedRequest();
+        if (dryRun && recordedRequest != null) {
+            recordedRequest.predictConflict(scope);
+        }
         call.beginChange(scope);
         Set<String> placedNames = groups.keySet().stream()
                 .filter(name -> region.findPlacement(name) != null)

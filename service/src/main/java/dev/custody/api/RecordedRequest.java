@@ -80,11 +80,7 @@ final class RecordedRequest {
     @Nullable
     ChangeTable tryBegin(ChangeTable table, ChangeScope scope) {
         RequestBucket bucket = readBucket();
-        if (earlierRecord != null
-                && policy != RepeatPolicy.RERUN_AT_PINNED_VERSION
-                && table.supersedesRequest(scope, earlierRecord.changeCount())) {
-            throw createConflict("may already have acted, and a related change has begun since");
-        }
+        checkLatest(table, scope);
         ChangeTable next = table.recordChange(scope);
         var record = new RequestRecord(
                 computeKey(),
@@ -97,6 +93,22 @@ final class RecordedRequest {
         }
         ownRecord = record;
         return next;
+    }
+
+    /** Throws the conflict that {@link #tryBegin} would, and stores nothing. */
+    void predictConflict(ChangeScope scope) {
+        readBucket();
+        if (earlierRecord != null) {
+            checkLatest(store.readTable(), scope);
+        }
+    }
+
+    private void checkLatest(ChangeTable table, ChangeScope scope) {
+        if (earlierRecord != null
+                && policy != RepeatPolicy.RERUN_AT_PINNED_VERSION
+                && table.supersedesRequest(scope, earlierRecord.changeCount())) {
+            throw createConflict("may already have acted, and a related change has begun since");
+        }
     }
 
     /** See {@link ApiCall#pinVersion}. */

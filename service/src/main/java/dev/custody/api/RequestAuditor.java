@@ -42,7 +42,11 @@ record RequestAuditor(AuditTrail trail, ChangeRequestCounter changes, Lock chang
         var arrival = new ChangeRequest.Arrival(pauses.getMonotonicMillis(), readArrivalCount(route, context));
         BodySummary body = call.summarizeBody(MAX_DETAIL_LENGTH);
         if (call.getFlag(DRY_RUN) || (body.dryRun() && route.path().equals(JobRoutes.JOBS_PATH))) {
-            route.handler().handle(context);
+            // A dry run stores no record. That of an apply reads it, because its client then changes both regions.
+            runOnce(
+                    route,
+                    context,
+                    route.path().equals(GroupRoutes.APPLY_PATH) ? context.header(RequestHeaders.REQUEST_ID) : null);
             return;
         }
         String requestId = resolveRequestId(context, body);

@@ -100,7 +100,8 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
 
     private RebuildView rebuildReplicas(ApiCall call) {
         boolean dryRun = call.getFlag(DRY_RUN);
-        call.checkNotSuperseded(ChangeScope.REGION);
+        ChangeScope scope = ChangeScope.createForRebuild(call.getPathParameter("name"));
+        call.checkNotSuperseded(scope);
         List<String> nodeNames = call.readBody(RebuildRequest.class).nodes();
         ApiCall.checkPresent("nodes", nodeNames);
         Placement placement = findPlacement(call);
@@ -109,7 +110,7 @@ record VerifyRoutes(GroupFinder finder, GroupCalls calls) {
             throw ApiException.createInvalidRequest("nodes=%s: expected one or more of %s, which hold group \"%s\""
                     .formatted(nodeNames, listReplicaNodes(placement), groupName));
         }
-        call.beginChange(ChangeScope.REGION);
+        call.beginChange(scope);
         var request =
                 new GroupRequest.RebuildReplicas(nodeNames.stream().distinct().toList(), dryRun, call.getRequestId());
         GroupReply.RebuildSources reply = calls.callGroup(groupName, request, GroupCalls.COMMAND_TIMEOUT);

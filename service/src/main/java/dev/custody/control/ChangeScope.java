@@ -31,7 +31,7 @@ public record ChangeScope(
         SAME_JOB
     }
 
-    /** The maintenance of nodes and replicas. */
+    /** The maintenance of nodes, and the recovery of groups. */
     public static final ChangeScope REGION =
             new ChangeScope(Set.of(Kind.REGION), Set.of(Kind.REGION), List.of("region"), null);
 
@@ -47,6 +47,11 @@ public record ChangeScope(
     public static ChangeScope createForServer(String groupName) {
         return new ChangeScope(
                 Set.of(Kind.OTHER_JOB), Set.of(Kind.CUSTODY, Kind.SPEC, Kind.OTHER_JOB), List.of(groupName), null);
+    }
+
+    /** Maintenance supersedes a rebuild. A limited token can send one, so it supersedes only its group's earlier rebuilds. */
+    public static ChangeScope createForRebuild(String groupName) {
+        return new ChangeScope(Set.of(), REGION.supersedingKinds, REGION.names, "(rebuild " + groupName + ")");
     }
 
     /** For a request that knows no group of the job, because none is stored. */

@@ -1,5 +1,7 @@
 package dev.custody.security;
 
+import com.nimbusds.jose.jwk.source.JWKSetSource;
+import java.net.MalformedURLException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.jwk.source.URLBasedJWKSetSource;
@@ -25,19 +27,21 @@ import org.jspecify.annotations.Nullable;
 final class OidcConnection {
     private static final int TIMEOUT_MILLIS = 3_000;
 
-    record Discovery(OIDCProviderMetadata metadata, JWSKeySelector<SecurityContext> keys) {}
-
     private final URI issuer;
     private final @Nullable Path caFile;
-    private final SSLSocketFactory sockets;
-    private @Nullable CompletableFuture<Discovery> discovery;
+    private final JWSKeySelector<SecurityContext> keys;
+    private volatile SSLSocketFactory sockets;
+
+    /** The last document that could be read. */
+    private volatile @Nullable OIDCProviderMetadata metadata;
+
+    private @Nullable CompletableFuture<OIDCProviderMetadata> discovery;
 
     OidcConnection(OidcSettings settings) {
         issuer = settings.issuer();
         caFile = settings.caFile();
-        sockets = caFile == null
-                ? HttpsURLConnection.getDefaultSSLSocketFactory()
-                : SslContexts.createForHttpsClient(caFile).getSocketFactory();
+        sockets = createSockets(caFile);
+        keys = new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, new ProviderKeys(this::createKeySource));
     }
 
     boolean matchesSettings(OidcSettings settings) {
@@ -45,12 +49,26 @@ final class OidcConnection {
     }
 
     /** The node starts without its provider, and asks it only when single sign-on is first used. Concurrent calls share one request. */
-    Discovery discoverProvider() throws LoginException {
+    OIDCProviderMetadata discoverProvider() throws LoginException {
+        OIDCProviderMetadata known = metadata;
+        if (known != null) {
+            return known;
+        }
         try {
             return startDiscovery().join();
         } catch (CompletionException exception) {
             throw LoginException.createForOutage(issuer, exception.getMessage());
         }
+    }
+
+    JWSKeySelector<SecurityContext> getKeys() throws LoginException {
+        var _ = discoverProvider();
+        return keys;
+    }
+
+    /** Reads the CA file and the discovery document again, in the background. The earlier ones stay in use if that fails. */
+    void refreshDiscovery() {
+        var _ = startDiscovery();
     }
 
     HTTPRequest configureRequest(HTTPRequest request) {
@@ -61,30 +79,43 @@ final class OidcConnection {
         return request;
     }
 
-    private synchronized CompletableFuture<Discovery> startDiscovery() {
-        if (discovery == null || discovery.isCompletedExceptionally()) {
+    private synchronized CompletableFuture<OIDCProviderMetadata> startDiscovery() {
+        if (discovery == null || discovery.isDone()) {
             discovery = CompletableFuture.supplyAsync(this::readDiscovery, Thread::startVirtualThread);
         }
         return discovery;
     }
 
-    private Discovery readDiscovery() {
+    private OIDCProviderMetadata readDiscovery() {
         try {
-            OIDCProviderMetadata metadata = OIDCProviderMetadata.resolve(new Issuer(issuer), request -> {
+            sockets = createSockets(caFile);
+            OIDCProviderMetadata document = OIDCProviderMetadata.resolve(new Issuer(issuer), request -> {
                 configureRequest(request);
             });
-            var retriever = new DefaultResourceRetriever(
-                    TIMEOUT_MILLIS, TIMEOUT_MILLIS, JWKSourceBuilder.DEFAULT_HTTP_SIZE_LIMIT, true, sockets);
-            return new Discovery(
-                    metadata,
-                    new JWSVerificationKeySelector<>(
-                            JWSAlgorithm.Family.SIGNATURE,
-                            new ProviderKeys(new URLBasedJWKSetSource<>(
-                                    OidcSettings.checkProviderUrl(metadata.getJWKSetURI())
-                                            .toURL(),
-                                    retriever))));
+            OidcSettings.checkProviderUrl(document.getJWKSetURI());
+            metadata = document;
+            return document;
         } catch (IOException | GeneralException exception) {
             throw new CompletionException(exception.getMessage(), exception);
         }
+    }
+
+    /** Serves one read of the keys. The next one follows a change of their URL or of the CA file. */
+    private JWKSetSource<SecurityContext> createKeySource() {
+        var retriever = new DefaultResourceRetriever(
+                TIMEOUT_MILLIS, TIMEOUT_MILLIS, JWKSourceBuilder.DEFAULT_HTTP_SIZE_LIMIT, true, sockets);
+        URI url = Objects.requireNonNull(metadata).getJWKSetURI();
+        refreshDiscovery();
+        try {
+            return new URLBasedJWKSetSource<>(url.toURL(), retriever);
+        } catch (MalformedURLException exception) {
+            throw new IllegalStateException("jwks_uri=%s has passed its check".formatted(url), exception);
+        }
+    }
+
+    private static SSLSocketFactory createSockets(@Nullable Path caFile) {
+        return caFile == null
+                ? HttpsURLConnection.getDefaultSSLSocketFactory()
+                : SslContexts.createForHttpsClient(caFile).getSocketFactory();
     }
 }

@@ -86,7 +86,7 @@ public final class OidcProvider {
     }
 
     public DeviceLogin startLogin() throws LoginException {
-        OIDCProviderMetadata metadata = connection.discoverProvider().metadata();
+        OIDCProviderMetadata metadata = connection.discoverProvider();
         var scope = new Scope("openid");
         settings.listScopes().forEach(scope::add);
         DeviceAuthorizationResponse response = callProvider(
@@ -120,7 +120,7 @@ public final class OidcProvider {
 
     /** {@code refreshToken} stays valid unless the provider replaces it. */
     private LoginTokens requestTokens(AuthorizationGrant grant, @Nullable String refreshToken) throws LoginException {
-        OIDCProviderMetadata metadata = connection.discoverProvider().metadata();
+        OIDCProviderMetadata metadata = connection.discoverProvider();
         TokenResponse response = callProvider(
                 refreshToken == null ? pollPermits : renewalPermits,
                 () -> OIDCTokenResponseParser.parse(connection
@@ -184,7 +184,7 @@ public final class OidcProvider {
             var validator = new IDTokenValidator(
                     new Issuer(settings.issuer()),
                     clientId,
-                    connection.discoverProvider().keys(),
+                    connection.getKeys(),
                     null);
             IDTokenClaimsSet claims = validator.validate(idToken, null);
             checkUnvalidatedClaims(claims, validator.getMaxClockSkew());
@@ -217,6 +217,7 @@ public final class OidcProvider {
         try {
             return call.runCall();
         } catch (IOException | GeneralException | IllegalArgumentException exception) {
+            connection.refreshDiscovery();
             throw createOutageError(exception.getMessage());
         } finally {
             permits.release();
@@ -237,6 +238,10 @@ public final class OidcProvider {
     }
 
     private LoginException createRefusal(ErrorObject error) {
+        if (error.getCode() == null) {
+            // The endpoint may have moved.
+            connection.refreshDiscovery();
+        }
         return error.getCode() == null
                         || error.getHTTPStatusCode() >= HTTPResponse.SC_SERVER_ERROR
                         || error.getHTTPStatusCode() == TOO_MANY_REQUESTS_STATUS

@@ -31,10 +31,10 @@ interface PeerRule {
                 throw new CertificateException("this node does not know its peer region yet");
             }
             if (!grants.nodeRegions().contains(region)) {
-                throw new CertificateException("the certificate has the grants %s, expected the URI name %s"
-                        .formatted(
-                                grants.listUris(),
-                                CertificateGrants.createForNode(region).listUris()));
+                // The witness passes a request's region, which may be no valid name.
+                throw new CertificateException(
+                        "the certificate has the grants %s, expected the URI name urn:custody:node:%s"
+                                .formatted(grants.listUris(), region));
             }
         };
     }

@@ -1,5 +1,7 @@
 package dev.custody.security;
 
+import java.util.function.Supplier;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSelector;
@@ -9,7 +11,6 @@ import com.nimbusds.jose.jwk.source.JWKSetSource;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.proc.SecurityContext;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +19,20 @@ import org.jspecify.annotations.Nullable;
 final class ProviderKeys implements JWKSource<SecurityContext> {
     private static final Duration OUTAGE_TOLERANCE = Duration.ofDays(1);
 
+    /** Any token with an unknown key causes a read, so the library limits them to two in this interval. */
+    private static final Duration READ_INTERVAL = Duration.ofSeconds(1);
+
     private final JWKSource<SecurityContext> cache;
     private volatile @Nullable KeySourceException lastReadFailure;
 
-    ProviderKeys(JWKSetSource<SecurityContext> provider) {
+    /** {@code createSource} is called for each read. */
+    ProviderKeys(Supplier<JWKSetSource<SecurityContext>> createSource) {
         var observedProvider = new JWKSetSource<SecurityContext>() {
             @Override
             public JWKSet getJWKSet(JWKSetCacheRefreshEvaluator evaluator, long timeMillis, SecurityContext context)
                     throws KeySourceException {
                 try {
-                    JWKSet keys = provider.getJWKSet(evaluator, timeMillis, context);
+                    JWKSet keys = createSource.get().getJWKSet(evaluator, timeMillis, context);
                     lastReadFailure = null;
                     return keys;
                 } catch (KeySourceException exception) {
@@ -37,18 +42,22 @@ final class ProviderKeys implements JWKSource<SecurityContext> {
             }
 
             @Override
-            public void close() throws IOException {
-                provider.close();
-            }
+            public void close() {}
         };
         cache = JWKSourceBuilder.create(observedProvider)
+                .rateLimited(READ_INTERVAL.toMillis())
                 .outageTolerant(OUTAGE_TOLERANCE.toMillis())
                 .build();
     }
 
     @Override
     public List<JWK> get(JWKSelector selector, SecurityContext context) throws KeySourceException {
-        List<JWK> keys = cache.get(selector, context);
+        List<JWK> keys;
+        try {
+            keys = cache.get(selector, context);
+        } catch (RateLimitReachedException exception) {
+            throw new KeySourceException("the token's key is unknown, and its keys were just read", exception);
+        }
         KeySourceException failure = lastReadFailure;
         if (keys.isEmpty() && failure != null) {
             throw new KeySourceException(failure.getMessage(), failure);

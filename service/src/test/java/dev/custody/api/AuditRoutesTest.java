@@ -74,6 +74,16 @@ class AuditRoutesTest {
     }
 
     @Test
+    void keepsASelectorsKeyNamedParameters() {
+        api.sendRequest(
+                "POST",
+                "/v1/jobs",
+                "{'request_id': 'r', 'action': 'takeover', 'groups': {'selector': {'parameters': 'tuned'}}}");
+
+        assertThat(api.auditTrail.events.getFirst().detail()).contains("{\"parameters\":\"tuned\"}");
+    }
+
+    @Test
     void boundsTheDetailAndOmitsServerParameters() {
         String group = ApiFixture.formatGroup("g%d", "north", "1GiB")
                 .replace("'disks'", "'parameters': {'password': 'hunter2'}, 'disks'")

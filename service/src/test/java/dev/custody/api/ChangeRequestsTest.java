@@ -1,5 +1,6 @@
 package dev.custody.api;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,6 +116,28 @@ class ChangeRequestsTest {
 
         assertThat(table.supersedesRequest(ChangeScope.createForApply(groupNames), 0))
                 .isFalse();
+    }
+
+    /** A token that is limited to one group may rebuild it. */
+    @Test
+    void rebuildDoesNotSupersedeTheRegionsMaintenance() {
+        setCurrentCount();
+        api.sendRequest("POST", "/v1/groups/a/rebuild", "{'nodes': ['n']}");
+
+        api.expectError("POST", "/v1/groups/a/rebuild", "{'nodes': ['n']}", ApiError.Code.SUPERSEDED);
+        api.expectError("POST", "/v1/witness/reset", "{}", ApiError.Code.REFUSED);
+    }
+
+    /** See journal/bugs/delayed-request-without-count.md. */
+    @Test
+    @ExpectedToFail(value = "a delayed request equals a new one", withExceptions = AssertionError.class)
+    void requestWithoutCountThatTheNetworkDelaysDoesNotUndoLaterChange() {
+        String delayedGroup = ApiFixture.formatGroup("a", "north", "1GiB").replace("'labels'", "'rpo': '9m', 'labels'");
+        api.applyGroups("", delayedGroup.replace("9m", "10s"));
+
+        api.sendRequest("POST", "/v1/groups/apply", "{'groups': [%s]}".formatted(delayedGroup));
+
+        assertThat(api.region.getGroup("a").spec.rpoMillis()).isEqualTo(10_000);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.custody.api;
 
+import dev.custody.control.ChangeScope;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
@@ -156,6 +158,33 @@ class RepeatedRequestsTest {
         assertThat(maintenanceOrders).containsExactly("stopRegion");
         assertThat(repeat.headers().firstValue(RequestHeaders.REPEATED)).contains("true");
         assertThat(api.auditTrail.events.getLast().outcome()).isEqualTo(AuditEvent.REPEATED);
+    }
+
+    /** The command then changes nothing in the other region either, which may have the group now and lack the record. */
+    @Test
+    void dryRunOfRepeatedApplyPredictsTheConflict() {
+        Request apply = createApply("30s");
+        var dryRun = new Request(apply.path() + "?dry_run=true", apply.body());
+        sendRequest(apply, "first");
+        assertThat(sendRequest(dryRun, "first").statusCode()).isEqualTo(200);
+
+        sendRequest(new Request("/v1/jobs", JOB.formatted("failover")), "later");
+
+        assertThat(formatBody(sendRequest(dryRun, "first"))).contains("request_id_conflict");
+        assertThat(sendRequest(dryRun, "new").statusCode()).isEqualTo(200);
+    }
+
+    /** A disk's removal repeats its apply until the servers have stopped. */
+    @Test
+    @ExpectedToFail(value = "the change table has evicted the group's entry", withExceptions = AssertionError.class)
+    void repeatsApplyAfterLargeApplyOfOtherGroups() {
+        assertThat(sendRequest(createApply("30s"), "first").statusCode()).isEqualTo(200);
+        api.changeCounter.tryStoreTable(api.changeCounter
+                .readTable()
+                .recordChange(ChangeScope.createForApply(
+                        IntStream.range(0, 4_000).mapToObj(index -> "other-" + index).toList())));
+
+        assertThat(sendRequest(createApply("30s"), "first").statusCode()).isEqualTo(200);
     }
 
     @Test

@@ -1,5 +1,13 @@
 package dev.custody.security;
 
+import org.junit.jupiter.api.io.TempDir;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -44,6 +52,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OidcTokensTest {
+    private static final String DISCOVERY_PATH = "/.well-known/openid-configuration";
+
     private final Map<String, HttpContext> contexts = new HashMap<>();
     private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
     private final HttpServer provider =
@@ -59,10 +69,7 @@ class OidcTokensTest {
     private final AccessTokens tokens = new AccessTokens(() -> file);
 
     OidcTokensTest() throws IOException, JOSEException {
-        serveJson("/.well-known/openid-configuration", """
-                {"issuer": "%1$s", "jwks_uri": "%1$s/keys", "token_endpoint": "%1$s/token",
-                 "device_authorization_endpoint": "%1$s/device", "subject_types_supported": ["public"]}
-                """.formatted(issuer));
+        serveJson(DISCOVERY_PATH, formatDiscovery(issuer, "keys"));
         serveJson("/keys", new JWKSet(key).toString());
         provider.setExecutor(Thread::startVirtualThread);
         provider.start();
@@ -164,6 +171,57 @@ class OidcTokensTest {
                         LoginException.class,
                         failure -> assertThat(failure.isOutage()).isEqualTo(isProviderDown));
         assertThat(findCaller(knownToken)).isNotNull();
+    }
+
+    /** The library's own limit would delay the new key by 30 s. */
+    @Test
+    void acceptsANewKeyAfterTokensWithUnknownKeys() throws Exception {
+        for (int index = 0; index < 5; index++) {
+            String token = signWithNewKey(new ECKeyGenerator(Curve.P_256).keyID("unknown").generate());
+            assertThatThrownBy(() -> findCaller(token)).hasMessageNotContaining("null");
+        }
+        ECKey newKey = new ECKeyGenerator(Curve.P_256).keyID("rotated").generate();
+        provider.removeContext(contexts.get("/keys"));
+        serveJson("/keys", new JWKSet(newKey).toString());
+
+        awaitAcceptance(tokens, signWithNewKey(newKey));
+    }
+
+    @Test
+    void followsAChangedUrlOfTheKeys() throws Exception {
+        assertThat(findCaller(signClaims(createClaims()))).isNotNull();
+        ECKey newKey = new ECKeyGenerator(Curve.P_256).keyID("rotated").generate();
+        provider.removeContext(contexts.get(DISCOVERY_PATH));
+        serveJson(DISCOVERY_PATH, formatDiscovery(issuer, "new-keys"));
+        serveJson("/new-keys", new JWKSet(newKey).toString());
+
+        awaitAcceptance(tokens, signWithNewKey(newKey));
+    }
+
+    @Test
+    void readsAReplacedCaFile(@TempDir Path directory) throws Exception {
+        Path earlierTlsDirectory = createTlsDirectory(directory.resolve("earlier"));
+        Path tlsDirectory = createTlsDirectory(directory.resolve("present"));
+        Path caFile = Files.copy(earlierTlsDirectory.resolve("ca-cert.pem"), directory.resolve("ca.pem"));
+        var server = HttpsServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        server.setHttpsConfigurator(
+                new HttpsConfigurator(new NodeTls(tlsDirectory, "north", new FileReloader()).createSocketContext()));
+        String url = "https://127.0.0.1:" + server.getAddress().getPort();
+        serveJson(server, DISCOVERY_PATH, formatDiscovery(url, "keys"));
+        serveJson(server, "/keys", new JWKSet(key).toString());
+        var settings = new OidcSettings(URI.create(url), "custody", null, null, null, caFile, grants);
+        var httpsTokens = new AccessTokens(() -> new TokenFile(file.tokens(), settings));
+        String token = signClaims(createClaims().issuer(url));
+        server.start();
+        try {
+            assertThatThrownBy(() -> httpsTokens.findCaller("Bearer " + token)).isInstanceOf(LoginException.class);
+
+            Files.copy(tlsDirectory.resolve("ca-cert.pem"), caFile, StandardCopyOption.REPLACE_EXISTING);
+
+            awaitAcceptance(httpsTokens, token);
+        } finally {
+            server.stop(0);
+        }
     }
 
     @Test
@@ -279,8 +337,40 @@ class OidcTokensTest {
                         .formatted(furtherFields));
     }
 
+    private String signWithNewKey(ECKey newKey) throws JOSEException {
+        var token = new SignedJWT(
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(newKey.getKeyID()).build(), createClaims().build());
+        token.sign(new ECDSASigner(newKey));
+        return token.serialize();
+    }
+
+    private static void awaitAcceptance(AccessTokens accessTokens, String token) {
+        await().atMost(Duration.ofSeconds(25))
+                .ignoreException(LoginException.class)
+                .until(() -> accessTokens.findCaller("Bearer " + token) != null);
+    }
+
+    private static Path createTlsDirectory(Path directory) throws IOException {
+        var credentials = new CredentialDirectory(directory);
+        credentials.createCredentials(
+                List.of(new CredentialRequest.Node("north", "provider", List.of("127.0.0.1"))),
+                Instant.now().plus(Duration.ofDays(1)));
+        return credentials.getNodeDirectory("north", "provider");
+    }
+
+    private static String formatDiscovery(String issuerUrl, String keysPath) {
+        return """
+                {"issuer": "%1$s", "jwks_uri": "%1$s/%2$s", "token_endpoint": "%1$s/token",
+                 "device_authorization_endpoint": "%1$s/device", "subject_types_supported": ["public"]}
+                """.formatted(issuerUrl, keysPath);
+    }
+
     private void serveJson(String path, String json) {
-        HttpContext context = provider.createContext(path, exchange -> {
+        serveJson(provider, path, json);
+    }
+
+    private void serveJson(HttpServer server, String path, String json) {
+        HttpContext context = server.createContext(path, exchange -> {
             exchange.getResponseHeaders().add("Content-Type", "application/json");
             exchange.sendResponseHeaders(200, 0);
             try (var body = exchange.getResponseBody()) {

@@ -1,5 +1,7 @@
 package dev.custody.simulator;
 
+import dev.custody.model.RefusalReason;
+import dev.custody.control.jobs.JobParameters;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +66,17 @@ final class CopyDryRunTest {
         pair.awaitMirrored(pair.south, GROUP_NAME);
 
         checkPrediction(expectedOutcome);
+    }
+
+    @Test
+    void restoreWhoseCopyDoesNotFitIsRefusedForSpace() {
+        setFreeSpace(8);
+        var parameters = new JobParameters(JobAction.RESTORE_IN_PLACE, true, GROUP_NAME, backup.withBackupInPeer(true));
+
+        String requestId = pair.south.operator().submitJob(parameters, pair.south.awaitStatus(GROUP_NAME), null);
+
+        CommandResult result = BackupFixture.awaitResult(pair.south, requestId);
+        assertThat(result.reason()).as("%s", result).isEqualTo(RefusalReason.INSUFFICIENT_SPACE);
     }
 
     @Test

@@ -1,5 +1,9 @@
 package dev.custody.simulator;
 
+import dev.custody.model.Backup;
+import java.util.stream.Collectors;
+import java.util.Map;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +34,30 @@ class PointChangeTest {
                 assertThat(point.divergedBytes()).isEqualTo(WRITE_BYTES);
             });
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "each region bounds the change from its own layers", withExceptions = AssertionError.class)
+    void pointsOfASplitHaveTheSameChangeInBothRegions() {
+        fixture.writePoint(fixture.north, fixture.disk, WRITE_BYTES);
+        fixture.pair.cutLink();
+        fixture.pair.runJob(fixture.south, JobAction.TAKEOVER);
+        var survivor = new ModelDisk(fixture.south, PairFixture.GROUP_NAME, null, fixture.disk.copyContent());
+        for (int index = 1; index <= 3; index++) {
+            fixture.writePoint(fixture.north, fixture.disk, WRITE_BYTES * index);
+            fixture.writePoint(fixture.south, survivor, WRITE_BYTES / 2 * index);
+        }
+        fixture.disk.close();
+        fixture.pair.link.healPartitions();
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(30));
+        completeJob(fixture.north, JobAction.RESYNC, JobTarget.NONE);
+        fixture.pair.scheduler.runFor(Duration.ofSeconds(60));
+
+        assertThat(listChanges(fixture.north)).isEqualTo(listChanges(fixture.south));
+    }
+
+    private Map<String, Long> listChanges(Site site) {
+        return fixture.listPoints(site).stream().collect(Collectors.toMap(Backup::id, Backup::divergedBytes));
     }
 
     @Test

@@ -198,6 +198,19 @@ class RpoHistoryRecordingTest {
                 .isEqualTo(record.incarnation());
     }
 
+    @Test
+    void continuesTheRecordOfAnIdleGroupThatItsRegionHasTakenOverAgain() {
+        runFor(Duration.ofMinutes(2));
+        long startMillis = getTimeMillis();
+        runFor(Duration.ofMinutes(5));
+        pair.north.forceTakeover(GROUP_NAME);
+        runFor(Duration.ofSeconds(10));
+
+        restartPrimary();
+
+        assertRecorded(readHistory(pair.north), startMillis, getTimeMillis() - 5_000);
+    }
+
     private static void assertRecorded(RpoHistory history, long startMillis, long endMillis) {
         assertThat(history.recorded())
                 .anyMatch(period -> period.startMillis() <= startMillis && period.endMillis() >= endMillis);

@@ -1,5 +1,7 @@
 package dev.custody.cli.client;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.FileAttribute;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.Json;
@@ -27,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class BackupExporter {
     public static final String MANIFEST_FILE_NAME = "manifest.json";
     private static final String STAGING_PREFIX = ".partial-export-";
+
+    /** The umask applies too. The group's access lets another operator resume. */
+    private static final FileAttribute<?> FILE_MODE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw----"));
 
     private final ClusterClient cluster;
     private final Consumer<String> warningListener;
@@ -145,7 +151,7 @@ public final class BackupExporter {
         List<ExportManifest.Disk> disks = new ArrayList<>();
         List<LostRange> lostRanges = new ArrayList<>();
         for (DiskSpec disk : backup.spec().listDisks()) {
-            Path file = directory.resolve(ExportManifest.formatFileName(disk.name(), sinceId));
+            Path file = Files.createFile(directory.resolve(ExportManifest.formatFileName(disk.name(), sinceId)), FILE_MODE);
             try (DiskDownload download = new DiskDownload(regions, backup.id(), sinceId, disk, 0, warningListener);
                     DiskFileWriter writer =
                             sinceId == null ? new SparseFileWriter(file, disk) : new IncrementWriter(file, disk)) {
@@ -156,7 +162,7 @@ public final class BackupExporter {
         }
         ExportManifest manifest = new ExportManifest(
                 ExportManifest.getFormatVersion(sinceId), backup.withLostRanges(lostRanges), sinceId, disks);
-        Path manifestFile = directory.resolve(MANIFEST_FILE_NAME);
+        Path manifestFile = Files.createFile(directory.resolve(MANIFEST_FILE_NAME), FILE_MODE);
         Files.writeString(
                 manifestFile, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(manifest) + "\n");
         syncPath(manifestFile);

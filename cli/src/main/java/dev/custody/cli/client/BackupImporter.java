@@ -85,6 +85,10 @@ public final class BackupImporter {
 
     /** Checks that the group can be created, or is this request's incomplete one, and that its final spec is accepted. */
     public GroupApplier.Result checkGroup() {
+        // After a later change of the group, the region would refuse to repeat the creation, also in a dry run.
+        if (isIncompleteGroupActive()) {
+            return checkFinalSpec();
+        }
         Optional<GroupSpec> existing = findSpec().filter(spec -> !spec.describesDeletedGroup());
         GroupApplier.Result result = applyIncompleteSpec(true);
         if (existing.map(spec -> !isIncompleteSpec(spec)).orElse(result.change() == Change.UPDATED)) {
@@ -97,10 +101,11 @@ public final class BackupImporter {
                     "group %s exists; choose another name or, to continue an import, repeat it with its --request-id"
                             .formatted(order.groupName()));
         }
-        return result.outcome() == Outcome.DONE
-                ? applySpec(
-                        createApplier(true), getFinalSpec().deepCopy().put("active_region", order.regionName()), true)
-                : result;
+        return result.outcome() == Outcome.DONE ? checkFinalSpec() : result;
+    }
+
+    private GroupApplier.Result checkFinalSpec() {
+        return applySpec(createApplier(true), getFinalSpec().deepCopy().put("active_region", order.regionName()), true);
     }
 
     public void verifyFiles(LongConsumer totalBytesListener) throws IOException {

@@ -1,5 +1,6 @@
 package dev.custody.cli.client;
 
+import dev.custody.model.FeatureLevels;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
@@ -87,11 +88,35 @@ public final class GroupApplier {
         confirmedRemovals = plan.stream()
                 .collect(Collectors.groupingBy(
                         Result::group,
-                        Collectors.flatMapping(
-                                result -> result.effects().stream()
-                                        .filter(effect -> effect.kind() == SpecEffect.Kind.REMOVE_DISK)
-                                        .map(SpecEffect::name),
-                                Collectors.toList())));
+                        Collectors.flatMapping(result -> listRemovedDisks(result).stream(), Collectors.toList())));
+    }
+
+    private static List<String> listRemovedDisks(Result result) {
+        return result.effects().stream()
+                .filter(effect -> effect.kind() == SpecEffect.Kind.REMOVE_DISK)
+                .map(SpecEffect::name)
+                .toList();
+    }
+
+    /** A node of release 0.4.0 would reject {@link #confirmedRemovals}, so until the upgrade has ended only the dry run is compared. */
+    private ApplyRequest createRequest(ApiClient region, @Nullable List<GroupFile.Group> groups) {
+        boolean sendsRemovals = confirmedRemovals != null && region.getRegion().featureLevel() >= FeatureLevels.SECOND;
+        return new ApplyRequest(groups, sendsRemovals ? confirmedRemovals : null, expectedEpochs);
+    }
+
+    private Result refuseUnconfirmedRemoval(Result result) {
+        if (confirmedRemovals == null
+                || confirmedRemovals.getOrDefault(result.group(), List.of()).containsAll(listRemovedDisks(result))) {
+            return result;
+        }
+        return new Result(
+                result.group(),
+                result.region(),
+                Outcome.REFUSED,
+                Change.REFUSED,
+                RefusalReason.INVALID_SPEC_CHANGE,
+                "the disks to remove have changed since they were shown, and are now %s. Next: repeat this command"
+                        .formatted(listRemovedDisks(result)));
     }
 
     /** Makes later calls refuse {@code groupName} unless it is active at {@code epoch}. */
@@ -104,7 +129,9 @@ public final class GroupApplier {
         RegionResponses<ApplyResult> checks = cluster.queryRegions(region -> checkFile(region, file));
         checks.failures().values().forEach(warningListener);
         Map<String, Set<String>> duplicatesByRegion = findDuplicateCreations(checks);
-        List<Result> plan = mergeResults(checks, duplicatesByRegion);
+        List<Result> plan = mergeResults(checks, duplicatesByRegion).stream()
+                .map(this::refuseUnconfirmedRemoval)
+                .toList();
         if (!plan.stream().allMatch(result -> result.outcome() == Outcome.DONE)) {
             return plan.stream().map(GroupApplier::cancelIfAccepted).toList();
         }
@@ -145,7 +172,7 @@ public final class GroupApplier {
     private ApplyResult checkFile(ApiClient region, GroupFile file) {
         return convertRefusal(
                 () -> region.applyGroups(
-                        new ApplyRequest(file.groups(), confirmedRemovals, expectedEpochs), true, force, removesDisks),
+                        createRequest(region, file.groups()), true, force, removesDisks),
                 message -> new ApplyResult(
                         region.getRegionName(),
                         true,
@@ -179,8 +206,8 @@ public final class GroupApplier {
         Map<String, ApplyResult.GroupChange> changes = new LinkedHashMap<>();
         List<GroupFile.Group> remaining = groups;
         do {
-            var request = new ApplyRequest(remaining, confirmedRemovals, expectedEpochs);
-            retrier.retryRequest(() -> region.applyGroups(request, false, force, removesDisks))
+            List<GroupFile.Group> sentGroups = remaining;
+            retrier.retryRequest(() -> region.applyGroups(createRequest(region, sentGroups), false, force, removesDisks))
                     .results()
                     .forEach(change -> changes.merge(change.group(), change, GroupApplier::keepEffects));
             remaining = remaining.stream()

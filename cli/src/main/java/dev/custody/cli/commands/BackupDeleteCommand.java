@@ -93,6 +93,7 @@ final class BackupDeleteCommand extends BulkBackupCommand {
         checkRegionsAnswered(jobs);
         List<String> backupIds = listBackupIds(jobs);
         selectionOptions.checkMatches(backupIds, jobs);
+        checkRepeat(regions, order, jobs);
         BackupSelection matches = BackupSelection.selectIds(backupIds);
         BackupListing copies = BackupListing.queryBackups(regions, matches.selectGroups(), matches, output);
         checkRegionsAnswered(copies.source());

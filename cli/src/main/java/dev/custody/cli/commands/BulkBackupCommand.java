@@ -33,9 +33,16 @@ abstract class BulkBackupCommand extends BackupJobCommand {
             ClusterClient answeredRegions = regions.restrictToAnsweredRegions(previews);
             selectionOptions.reportDisputedGroups(answeredRegions, this::reportIncomplete);
             selectionOptions.checkMatches(listBackupIds(previews), previews);
+            checkRepeat(regions, order, previews);
             JobRunner.Order confirmedOrder = order.withBackups(confirmSelection(selection, listBackupIds(previews)));
             return runAndReport(answeredRegions.listRegions(), confirmedOrder, getDeadline(), FollowUp.NONE);
         });
+    }
+
+    final void checkRepeat(ClusterClient regions, JobRunner.Order order, RegionResponses<JobView> previews) {
+        if (changeOptions.hasExplicitRequestId()) {
+            MovedRequestCheck.checkBackupJob(regions, order, previews.responses(), output);
+        }
     }
 
     /** Returns the selection to submit. {@code matchingIds} has an entry for each copy. */

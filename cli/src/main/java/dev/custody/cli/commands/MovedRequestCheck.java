@@ -1,5 +1,11 @@
 package dev.custody.cli.commands;
 
+import dev.custody.api.model.BackupSelection;
+import dev.custody.api.model.BackupView;
+import static java.util.Objects.requireNonNull;
+import java.util.function.Predicate;
+import java.util.Objects;
+import dev.custody.cli.Output;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
@@ -67,6 +73,59 @@ final class MovedRequestCheck {
                 throw createConflict(order.requestId(), NameLists.abbreviateNames(List.copyOf(groupNames)), peer);
             }
         });
+    }
+
+    /**
+     * A region that missed the first attempt of a job on backups selects them anew, and its change reaches both copies. That is refused if
+     * it would include a later backup, or could undo a later hold or unhold.
+     *
+     * @param previews each region's dry run of {@code order}
+     */
+    static void checkBackupJob(ClusterClient cluster, JobRunner.Order order, Map<String, JobView> previews, Output output) {
+        if (previews.size() < 2) {
+            return;
+        }
+        List<JobView> jobs = previews.keySet().stream()
+                .flatMap(regionName -> cluster.getRegion(regionName).findJob(order.requestId()).stream())
+                .toList();
+        if (jobs.size() != 1) {
+            return;
+        }
+        JobView job = jobs.getFirst();
+        ApiClient newRegion = cluster.getPeerOf(job.region());
+        Set<String> newIds = listBackupIds(requireNonNull(previews.get(newRegion.getRegionName())), _ -> true);
+        if (newIds.isEmpty()) {
+            return;
+        }
+        Set<String> doneIds = listBackupIds(job, row -> row.outcome() == Outcome.DONE);
+        Predicate<BackupView> isLater = copy -> copy.sealTimeMillis() > job.submitTimeMillis()
+                || (order.action() == JobAction.UNHOLD_BACKUP && copy.held())
+                || (order.action() == JobAction.HOLD_BACKUP
+                        && !copy.held()
+                        && copy.storedIn().equals(job.region())
+                        && doneIds.contains(copy.id()));
+        BackupSelection selection = BackupSelection.selectIds(newIds);
+        List<String> laterIds = BackupListing.queryBackups(cluster, selection.selectGroups(), selection, output)
+                .backups()
+                .stream()
+                .filter(isLater)
+                .map(BackupView::id)
+                .distinct()
+                .toList();
+        if (!laterIds.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.REFUSED,
+                    "refused (request_id_conflict): request %s has run only in %s, and backup %s may have been made, held or unheld since, so nothing was changed. Next, to make the change now: use a new request ID"
+                            .formatted(order.requestId(), job.region(), NameLists.abbreviateNames(laterIds)));
+        }
+    }
+
+    private static Set<String> listBackupIds(JobView job, Predicate<JobView.Result> condition) {
+        return job.results().stream()
+                .filter(condition)
+                .map(JobView.Result::backupId)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
     }
 
     /** {@code peer} is the region in which the server does not run. If it is silent, the request counts as new. */

@@ -1,16 +1,17 @@
 package dev.custody.cli.commands;
 
+import java.util.Locale;
+import dev.custody.api.model.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
-import dev.custody.api.model.Json;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
@@ -66,7 +67,42 @@ class BackupChangeCommandsTest {
         storeCopy(cluster.south, Json.MAPPER.convertValue(southBackup, BackupView.class));
         answerJobs(cluster.south, createRow(OTHER_ID, null));
 
-        assertRefusal("backup delete --created-by incident --yes", ExitCode.REFUSED);
+        assertRefusal("backup delete --created-by incident --yes", ExitCode.ERROR);
+    }
+
+    /** South missed the first attempt, at the given time. Both regions store the backup, which was sealed at time 0. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            # command, firstAttemptMillis, isHeld, isRefused
+            unhold,  1, true,  true
+            unhold,  1, false, false
+            hold,    1, false, true
+            hold,    1, true,  false
+            hold,   -1, true,  true
+            delete, -1, false, true
+            delete,  1, false, false
+            """)
+    void repeatInRegionWithoutTheJobActsOnNothingLater(
+            String command, long firstAttemptMillis, boolean isHeld, boolean isRefused) {
+        for (FakeNode node : List.of(cluster.north, cluster.south)) {
+            ObjectNode copy = Json.MAPPER.valueToTree(
+                    ApiSamples.createBackup(BACKUP_ID, node == cluster.north ? "north" : "south"));
+            storeCopy(node, Json.MAPPER.convertValue(copy.put("held", isHeld), BackupView.class));
+        }
+        ObjectNode firstJob = Json.MAPPER.valueToTree(ApiSamples.createJob(
+                "north",
+                JobAction.valueOf(command.toUpperCase(Locale.ROOT) + "_BACKUP"),
+                null,
+                Map.of(),
+                createRow(BACKUP_ID, null)));
+        cluster.north.setHandler("/v1/jobs/repeat", _ -> firstJob.put("submit_time_millis", firstAttemptMillis));
+        cluster.south.setHandler("/v1/jobs/repeat", _ -> new ApiError(ApiError.Code.UNKNOWN_JOB, "absent"));
+
+        FakeCluster.Result result =
+                cluster.runCommand("backup %s --created-by incident --yes --request-id repeat".formatted(command));
+
+        assertThat(listSubmissions()).as(result.stderr()).hasSize(isRefused ? 0 : 2);
+        assertThat(result.exitCode() == ExitCode.REFUSED).as(result.stderr()).isEqualTo(isRefused);
     }
 
     @Test

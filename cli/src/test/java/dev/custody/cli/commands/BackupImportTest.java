@@ -1,5 +1,7 @@
 package dev.custody.cli.commands;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,10 +109,14 @@ class BackupImportTest {
         requireSuccess(importBackup());
         storedGroup = incompleteGroup;
         incompleteGroup = null;
+        int earlierRequestCount = cluster.north.listRequests("/v1/groups/apply").size();
 
         requireSuccess(importBackup());
 
         assertThat(incompleteGroup).isNull();
+        assertThat(cluster.north.listRequests("/v1/groups/apply").stream().skip(earlierRequestCount))
+                .as("the repetition's applies, with its dry runs")
+                .noneMatch(request -> request.body().toString().contains(BackupImporter.LABEL_KEY));
     }
 
     /** A stand-down replaces the spec and the data with the survivor's, and keeps the region's history. */
@@ -219,6 +225,18 @@ class BackupImportTest {
         requireSuccess(importBackup());
 
         assertThat(storedGroup.labels()).containsOnlyKeys("app");
+    }
+
+    @Test
+    void exportsFilesThatOtherUsersCannotRead() throws IOException {
+        exportBackup();
+
+        try (Stream<Path> files = Files.list(directory.resolve("export"))) {
+            assertThat(files)
+                    .hasSize(2)
+                    .allSatisfy(file -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                            .endsWith("---"));
+        }
     }
 
     private void exportBackup() {

@@ -1,5 +1,6 @@
 package dev.custody.group.command;
 
+import dev.custody.group.delta.CopyQueue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.custody.custody.PeerRecord;
@@ -142,7 +143,11 @@ public final class PeerSteps {
                                     "the copy of backup " + backupId
                                             + " in {local} has been deleted. Next: repeat this command with a new request ID")
                     : new Refusal(
-                            Objects.requireNonNullElse(copy.reason(), RefusalReason.UNKNOWN_BACKUP),
+                            Objects.requireNonNullElse(
+                                    copy.reason(),
+                                    copy.message().contains(CopyQueue.NO_SPACE_PHRASE)
+                                            ? RefusalReason.INSUFFICIENT_SPACE
+                                            : RefusalReason.UNKNOWN_BACKUP),
                             "nothing was restored, because the backup was not copied: " + copy.message());
         }
     }

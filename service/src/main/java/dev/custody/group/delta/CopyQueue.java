@@ -52,6 +52,9 @@ import org.slf4j.LoggerFactory;
  * answers travel in the custody reports, so a new primary in either region continues from its log.
  */
 public final class CopyQueue {
+    /** Part of the message of a copy that does not fit. Its result has no reason, which would mark it as having acted. */
+    public static final String NO_SPACE_PHRASE = "no space for backup";
+
     private static final Logger LOG = LoggerFactory.getLogger(CopyQueue.class);
 
     /** The peer's log and rewrites of a copy's chunks take space until its next checkpoints. */
@@ -194,9 +197,9 @@ public final class CopyQueue {
                 chooseBase(state, state.getCopies().findHistory(backupId)).layerId();
         long requiredBytes = SpaceOverhead.addOverhead(countDataBytes(baseLayerId, backup));
         String message =
-                "%s may have no space for backup %s, which needs up to %d bytes. It has %d available, before the job's other copies. Next: free space there"
+                "%s may have %s %s, which needs up to %d bytes. It has %d available, before the job's other copies. Next: free space there"
                         .formatted(
-                                context.getRegions().peerRegion(), backupId, requiredBytes, capacity.availableBytes());
+                                context.getRegions().peerRegion(), NO_SPACE_PHRASE, backupId, requiredBytes, capacity.availableBytes());
         var shortageResult = new CommandResult(Outcome.FAILED, null, message, result.epoch(), null, null);
         return requiredBytes > capacity.availableBytes()
                 ? new GroupReply.Command(shortageResult)
@@ -463,8 +466,8 @@ public final class CopyQueue {
         long epoch = context.getProposed().getCustody().current().epoch();
         if (state == CopyProgress.State.NO_SPACE) {
             String message =
-                    "%s has no space for backup %s. Next: free space there, and repeat the command with a new request ID"
-                            .formatted(peerRegion, backupId);
+                    "%s has %s %s. Next: free space there, and repeat the command with a new request ID"
+                            .formatted(peerRegion, NO_SPACE_PHRASE, backupId);
             return new CommandResult(Outcome.FAILED, null, message, epoch, null, null);
         }
         String message =
