@@ -1,6 +1,6 @@
 # A large apply of other groups can end a disk's removal (open)
 
-A model developer found it by reading. A removal repeats its apply each second until the servers have stopped. If over 1,024 other groups change in between, the repeat gets `request_id_conflict`. The disk stays.
+A model developer found it by reading. A removal repeats its apply each second until the servers have stopped. If over 1,024 other groups change meanwhile, the repeat gets `request_id_conflict`. The disk stays.
 
 **Cause.** The change table has then evicted the group's entry into a bucket, which the other groups share.
 

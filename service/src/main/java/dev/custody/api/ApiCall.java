@@ -100,6 +100,15 @@ final class ApiCall {
         return context.attribute(RECORD_ATTRIBUTE);
     }
 
+    /** Throws if a repeat of this request would conflict. Its record then stays that of the earlier attempt. Call it before the change begins. */
+    void checkRecordWithoutStoring(ChangeScope scope) {
+        RecordedRequest request = findRecordedRequest();
+        if (request != null) {
+            request.predictConflict(scope);
+            context.attribute(RECORD_ATTRIBUTE, null);
+        }
+    }
+
     /** Requests with one ID and one subject are repeats of each other. The default is the path. Call it before the change begins. */
     void setRequestSubject(Supplier<String> computeSubject) {
         RecordedRequest request = findRecordedRequest();

@@ -26,7 +26,9 @@ record BodySummary(@Nullable String requestId, boolean dryRun, String text) {
                 if (token == JsonToken.FIELD_NAME && name.equals("parameters")) {
                     // A server is an array's element. A label or a selector can have that key too, with a string.
                     boolean isInMap = parser.getParsingContext().getParent().inObject();
-                    if (parser.nextToken().isScalarValue() && isInMap && text.getBuffer().length() <= maxTextLength) {
+                    if (parser.nextToken().isScalarValue()
+                            && isInMap
+                            && text.getBuffer().length() <= maxTextLength) {
                         generator.writeFieldName(name);
                         generator.copyCurrentEvent(parser);
                         generator.flush();

@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -75,11 +76,21 @@ final class GroupFileApplier {
         groups.values()
                 .forEach(group ->
                         group.sources().values().forEach(source -> CallerScope.checkGroup(source.getGroupName())));
-        ChangeScope scope = ChangeScope.createForApply(groups.keySet());
-        call.setRequestSubject(() -> digestSpecs(groups.values()));
-        RecordedRequest recordedRequest = call.findRecordedRequest();
-        if (dryRun && recordedRequest != null) {
-            recordedRequest.predictConflict(scope);
+        // An apply at another epoch is another request, because that condition protects every later change of custody.
+        call.setRequestSubject(() -> digestSpecs(groups.values())
+                + (request.expectedEpochs() == null ? "" : new TreeMap<>(request.expectedEpochs())));
+        List<String> continuedNames = request.pendingGroups();
+        if (continuedNames != null) {
+            if (!groups.keySet().containsAll(continuedNames)) {
+                throw ApiException.createInvalidRequest("pending_groups: expected only names from groups");
+            }
+            groups.keySet().retainAll(Set.copyOf(continuedNames));
+        }
+        ChangeScope scope = continuedNames == null
+                ? ChangeScope.createForApply(groups.keySet())
+                : ChangeScope.createForContinuedApply(groups.keySet());
+        if (dryRun || continuedNames != null) {
+            call.checkRecordWithoutStoring(scope);
         }
         call.beginChange(scope);
         Set<String> placedNames = groups.keySet().stream()

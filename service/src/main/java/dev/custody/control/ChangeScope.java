@@ -43,6 +43,11 @@ public record ChangeScope(
         return new ChangeScope(Set.of(Kind.SPEC), Set.of(Kind.SPEC, Kind.CUSTODY), List.copyOf(groupNames), null);
     }
 
+    /** It supersedes nothing, because it only repeats a part of an apply that has been counted. */
+    public static ChangeScope createForContinuedApply(Collection<String> groupNames) {
+        return new ChangeScope(Set.of(), createForApply(groupNames).supersedingKinds, List.copyOf(groupNames), null);
+    }
+
     /** For a handover, a migration or a restart of one of the group's servers. */
     public static ChangeScope createForServer(String groupName) {
         return new ChangeScope(

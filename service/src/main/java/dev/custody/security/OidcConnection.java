@@ -1,8 +1,7 @@
 package dev.custody.security;
 
-import com.nimbusds.jose.jwk.source.JWKSetSource;
-import java.net.MalformedURLException;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.jwk.source.JWKSetSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.jwk.source.URLBasedJWKSetSource;
 import com.nimbusds.jose.proc.JWSKeySelector;
@@ -14,11 +13,13 @@ import com.nimbusds.oauth2.sdk.http.HTTPRequest;
 import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import java.io.IOException;
+import java.net.MalformedURLException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class OidcConnection {
     private final URI issuer;
     private final @Nullable Path caFile;
     private final JWSKeySelector<SecurityContext> keys;
+    private final AtomicBoolean hasReadKeys = new AtomicBoolean();
     private volatile SSLSocketFactory sockets;
 
     /** The last document that could be read. */
@@ -105,7 +107,10 @@ final class OidcConnection {
         var retriever = new DefaultResourceRetriever(
                 TIMEOUT_MILLIS, TIMEOUT_MILLIS, JWKSourceBuilder.DEFAULT_HTTP_SIZE_LIMIT, true, sockets);
         URI url = Objects.requireNonNull(metadata).getJWKSetURI();
-        refreshDiscovery();
+        // The first read follows a discovery.
+        if (hasReadKeys.getAndSet(true)) {
+            refreshDiscovery();
+        }
         try {
             return new URLBasedJWKSetSource<>(url.toURL(), retriever);
         } catch (MalformedURLException exception) {

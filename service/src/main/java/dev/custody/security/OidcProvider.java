@@ -181,11 +181,7 @@ public final class OidcProvider {
 
     private IDTokenClaimsSet verifyToken(JWT idToken) throws LoginException {
         try {
-            var validator = new IDTokenValidator(
-                    new Issuer(settings.issuer()),
-                    clientId,
-                    connection.getKeys(),
-                    null);
+            var validator = new IDTokenValidator(new Issuer(settings.issuer()), clientId, connection.getKeys(), null);
             IDTokenClaimsSet claims = validator.validate(idToken, null);
             checkUnvalidatedClaims(claims, validator.getMaxClockSkew());
             return claims;

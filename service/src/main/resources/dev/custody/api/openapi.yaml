@@ -1154,6 +1154,10 @@ components:
           description: By group name, the epoch at which the group must be active in this region. Otherwise it is refused with epoch_changed
           type: object
           additionalProperties: {type: integer}
+        pending_groups:
+          description: Continues the request with this ID and these groups, for only the named ones, whose servers were stopping. It counts as no later change
+          type: array
+          items: {type: string}
     GroupFile.Group:
       type: object
       additionalProperties: false

@@ -1,11 +1,10 @@
 package dev.custody.api;
 
-import dev.custody.control.ChangeScope;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.RequestHeaders;
+import dev.custody.control.ChangeScope;
 import dev.custody.control.Maintenance;
 import dev.custody.control.RequestBucket;
 import dev.custody.control.RequestRecord;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -174,6 +174,37 @@ class RepeatedRequestsTest {
         assertThat(sendRequest(dryRun, "new").statusCode()).isEqualTo(200);
     }
 
+    @Test
+    void continuationDoesNotSupersedeItsApply() {
+        String groups =
+                ApiFixture.formatGroup("a", "north", "1GiB") + ", " + ApiFixture.formatGroup("b", "north", "1GiB");
+        var apply = new Request("/v1/groups/apply", "{'groups': [%s]}".formatted(groups));
+        var continuation = new Request(apply.path(), "{'groups': [%s], 'pending_groups': ['a']}".formatted(groups));
+
+        assertThat(List.of(apply, continuation, continuation, apply, continuation))
+                .allSatisfy(step ->
+                        assertThat(sendRequest(step, "first").statusCode()).isEqualTo(200));
+        assertThat(formatBody(sendRequest(continuation, "first")))
+                .contains("\"a\"")
+                .doesNotContain("\"b\"");
+
+        sendRequest(createApply("10s"), "later");
+        assertThat(formatBody(sendRequest(continuation, "first"))).contains("request_id_conflict");
+    }
+
+    /** An import's last apply, which a stand-down has undone. */
+    @Test
+    void applyAtAnotherEpochIsAnotherRequest() {
+        Request apply = createApply("30s");
+        String body = "{'expected_epochs': {'a': %d}, " + apply.body().substring(1);
+        sendRequest(new Request(apply.path(), body.formatted(1)), "first");
+        sendRequest(new Request("/v1/jobs", JOB.formatted("failover")), "later");
+
+        assertThat(sendRequest(new Request(apply.path(), body.formatted(3)), "first")
+                        .statusCode())
+                .isEqualTo(200);
+    }
+
     /** A disk's removal repeats its apply until the servers have stopped. */
     @Test
     @ExpectedToFail(value = "the change table has evicted the group's entry", withExceptions = AssertionError.class)
@@ -181,8 +212,9 @@ class RepeatedRequestsTest {
         assertThat(sendRequest(createApply("30s"), "first").statusCode()).isEqualTo(200);
         api.changeCounter.tryStoreTable(api.changeCounter
                 .readTable()
-                .recordChange(ChangeScope.createForApply(
-                        IntStream.range(0, 4_000).mapToObj(index -> "other-" + index).toList())));
+                .recordChange(ChangeScope.createForApply(IntStream.range(0, 4_000)
+                        .mapToObj(index -> "other-" + index)
+                        .toList())));
 
         assertThat(sendRequest(createApply("30s"), "first").statusCode()).isEqualTo(200);
     }

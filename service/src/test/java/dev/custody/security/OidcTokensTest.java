@@ -1,16 +1,9 @@
 package dev.custody.security;
 
-import org.junit.jupiter.api.io.TempDir;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -28,10 +21,16 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpContext;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
@@ -48,6 +47,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -177,7 +177,8 @@ class OidcTokensTest {
     @Test
     void acceptsANewKeyAfterTokensWithUnknownKeys() throws Exception {
         for (int index = 0; index < 5; index++) {
-            String token = signWithNewKey(new ECKeyGenerator(Curve.P_256).keyID("unknown").generate());
+            String token = signWithNewKey(
+                    new ECKeyGenerator(Curve.P_256).keyID("unknown").generate());
             assertThatThrownBy(() -> findCaller(token)).hasMessageNotContaining("null");
         }
         ECKey newKey = new ECKeyGenerator(Curve.P_256).keyID("rotated").generate();
@@ -339,7 +340,10 @@ class OidcTokensTest {
 
     private String signWithNewKey(ECKey newKey) throws JOSEException {
         var token = new SignedJWT(
-                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(newKey.getKeyID()).build(), createClaims().build());
+                new JWSHeader.Builder(JWSAlgorithm.ES256)
+                        .keyID(newKey.getKeyID())
+                        .build(),
+                createClaims().build());
         token.sign(new ECDSASigner(newKey));
         return token.serialize();
     }

@@ -1,12 +1,11 @@
 package dev.custody.simulator;
 
-import dev.custody.model.RefusalReason;
-import dev.custody.control.jobs.JobParameters;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.control.jobs.DryRunSpace;
+import dev.custody.control.jobs.JobParameters;
 import dev.custody.group.delta.TransferOptions;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
@@ -15,6 +14,7 @@ import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.model.Names;
 import dev.custody.model.Outcome;
+import dev.custody.model.RefusalReason;
 import dev.custody.storage.StorageOptions;
 import java.time.Duration;
 import java.util.List;

@@ -1,17 +1,17 @@
 package dev.custody.simulator;
 
-import dev.custody.model.Backup;
-import java.util.stream.Collectors;
-import java.util.Map;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.custody.simulator.BackupFixture.completeJob;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.model.Backup;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
 import dev.custody.simulator.PointFixture.Point;
 import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The change that a recovery point's label gives. */
 class PointChangeTest {

@@ -1,7 +1,5 @@
 package dev.custody.cli.client;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.FileAttribute;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.Json;
@@ -15,6 +13,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -151,7 +151,8 @@ public final class BackupExporter {
         List<ExportManifest.Disk> disks = new ArrayList<>();
         List<LostRange> lostRanges = new ArrayList<>();
         for (DiskSpec disk : backup.spec().listDisks()) {
-            Path file = Files.createFile(directory.resolve(ExportManifest.formatFileName(disk.name(), sinceId)), FILE_MODE);
+            Path file =
+                    Files.createFile(directory.resolve(ExportManifest.formatFileName(disk.name(), sinceId)), FILE_MODE);
             try (DiskDownload download = new DiskDownload(regions, backup.id(), sinceId, disk, 0, warningListener);
                     DiskFileWriter writer =
                             sinceId == null ? new SparseFileWriter(file, disk) : new IncrementWriter(file, disk)) {

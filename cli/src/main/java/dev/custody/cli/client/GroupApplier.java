@@ -1,6 +1,5 @@
 package dev.custody.cli.client;
 
-import dev.custody.model.FeatureLevels;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.api.model.ApiError;
@@ -8,6 +7,7 @@ import dev.custody.api.model.ApplyRequest;
 import dev.custody.api.model.ApplyResult;
 import dev.custody.api.model.ApplyResult.Change;
 import dev.custody.api.model.GroupFile;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.SpecDifference;
@@ -101,7 +101,19 @@ public final class GroupApplier {
     /** A node of release 0.4.0 would reject {@link #confirmedRemovals}, so until the upgrade has ended only the dry run is compared. */
     private ApplyRequest createRequest(ApiClient region, @Nullable List<GroupFile.Group> groups) {
         boolean sendsRemovals = confirmedRemovals != null && region.getRegion().featureLevel() >= FeatureLevels.SECOND;
-        return new ApplyRequest(groups, sendsRemovals ? confirmedRemovals : null, expectedEpochs);
+        return new ApplyRequest(groups, sendsRemovals ? confirmedRemovals : null, expectedEpochs, null);
+    }
+
+    /** A request with only {@code pendingGroups} would count as a later change, and keep the command from being repeated. */
+    private ApplyRequest createContinuation(
+            ApiClient region, List<GroupFile.Group> groups, List<GroupFile.Group> pendingGroups) {
+        if (region.getRegion().featureLevel() < FeatureLevels.SECOND) {
+            return new ApplyRequest(pendingGroups, null, expectedEpochs, null);
+        }
+        List<String> names = pendingGroups.stream()
+                .map(group -> requireNonNull(group.name()))
+                .toList();
+        return new ApplyRequest(groups, confirmedRemovals, expectedEpochs, names);
     }
 
     private Result refuseUnconfirmedRemoval(Result result) {
@@ -171,8 +183,7 @@ public final class GroupApplier {
 
     private ApplyResult checkFile(ApiClient region, GroupFile file) {
         return convertRefusal(
-                () -> region.applyGroups(
-                        createRequest(region, file.groups()), true, force, removesDisks),
+                () -> region.applyGroups(createRequest(region, file.groups()), true, force, removesDisks),
                 message -> new ApplyResult(
                         region.getRegionName(),
                         true,
@@ -206,8 +217,11 @@ public final class GroupApplier {
         Map<String, ApplyResult.GroupChange> changes = new LinkedHashMap<>();
         List<GroupFile.Group> remaining = groups;
         do {
-            List<GroupFile.Group> sentGroups = remaining;
-            retrier.retryRequest(() -> region.applyGroups(createRequest(region, sentGroups), false, force, removesDisks))
+            List<GroupFile.Group> pendingGroups = remaining;
+            Supplier<ApplyRequest> buildRequest = changes.isEmpty()
+                    ? () -> createRequest(region, groups)
+                    : () -> createContinuation(region, groups, pendingGroups);
+            retrier.retryRequest(() -> region.applyGroups(buildRequest.get(), false, force, removesDisks))
                     .results()
                     .forEach(change -> changes.merge(change.group(), change, GroupApplier::keepEffects));
             remaining = remaining.stream()

@@ -1,14 +1,13 @@
 package dev.custody.cli.commands;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.custody.api.model.BackupSelection;
 import dev.custody.api.model.BackupView;
-import static java.util.Objects.requireNonNull;
-import java.util.function.Predicate;
-import java.util.Objects;
-import dev.custody.cli.Output;
 import dev.custody.api.model.JobView;
 import dev.custody.cli.CommandException;
 import dev.custody.cli.ExitCode;
+import dev.custody.cli.Output;
 import dev.custody.cli.client.ApiClient;
 import dev.custody.cli.client.ApiException;
 import dev.custody.cli.client.AuditReader;
@@ -20,10 +19,12 @@ import dev.custody.model.NameLists;
 import dev.custody.model.Outcome;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Each region knows only its own requests. These checks refuse a repeat that would follow its group to the other region. */
@@ -81,7 +82,8 @@ final class MovedRequestCheck {
      *
      * @param previews each region's dry run of {@code order}
      */
-    static void checkBackupJob(ClusterClient cluster, JobRunner.Order order, Map<String, JobView> previews, Output output) {
+    static void checkBackupJob(
+            ClusterClient cluster, JobRunner.Order order, Map<String, JobView> previews, Output output) {
         if (previews.size() < 2) {
             return;
         }
@@ -105,13 +107,12 @@ final class MovedRequestCheck {
                         && copy.storedIn().equals(job.region())
                         && doneIds.contains(copy.id()));
         BackupSelection selection = BackupSelection.selectIds(newIds);
-        List<String> laterIds = BackupListing.queryBackups(cluster, selection.selectGroups(), selection, output)
-                .backups()
-                .stream()
-                .filter(isLater)
-                .map(BackupView::id)
-                .distinct()
-                .toList();
+        List<String> laterIds =
+                BackupListing.queryBackups(cluster, selection.selectGroups(), selection, output).backups().stream()
+                        .filter(isLater)
+                        .map(BackupView::id)
+                        .distinct()
+                        .toList();
         if (!laterIds.isEmpty()) {
             throw new CommandException(
                     ExitCode.REFUSED,

@@ -8,6 +8,7 @@ import dev.custody.cli.FakeNode;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.Outcome;
 import dev.custody.model.SpecEffect;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ class GroupApplierTest {
 
     private final GroupApplier applier = new GroupApplier(
             new ClusterClient(List.of(new ApiClient("north", List.of(node.getUrl()), FakeNode.TOKEN))),
-            new Deadline(null),
+            new Deadline(Duration.ofMinutes(1)),
             _ -> {},
             false,
             true);
@@ -52,6 +53,20 @@ class GroupApplierTest {
         assertThat(applier.applyFile(FILE, false).getFirst().outcome()).isEqualTo(Outcome.REFUSED);
 
         assertThat(node.listRequests(PATH)).allMatch(request -> request.query().contains("dry_run=true"));
+    }
+
+    @Test
+    void continuesTheSameRequestWhileServersStop() {
+        node.setFeatureLevel(FeatureLevels.SECOND);
+        node.setHandler(PATH, request -> {
+            boolean isStopping =
+                    request.query().contains("dry_run=false") && !request.body().has("pending_groups");
+            var change = new ApplyResult.GroupChange(
+                    "orders", isStopping ? ApplyResult.Change.STOPPING : ApplyResult.Change.UPDATED, null, "");
+            return new ApplyResult("north", false, List.of(change));
+        });
+
+        assertThat(applier.applyFile(FILE, false).getFirst().outcome()).isEqualTo(Outcome.DONE);
     }
 
     private void setRemovedDisk(String diskName) {

@@ -1,17 +1,16 @@
 package dev.custody.cli.commands;
 
-import java.util.Locale;
-import dev.custody.api.model.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.custody.api.model.ApiError;
 import dev.custody.api.model.BackupList;
 import dev.custody.api.model.BackupView;
 import dev.custody.api.model.GroupList;
 import dev.custody.api.model.GroupView;
 import dev.custody.api.model.JobView;
+import dev.custody.api.model.Json;
 import dev.custody.cli.ApiSamples;
 import dev.custody.cli.ExitCode;
 import dev.custody.cli.FakeNode;
@@ -25,6 +24,7 @@ import dev.custody.model.RefusalReason;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;

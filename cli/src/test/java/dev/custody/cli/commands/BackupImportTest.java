@@ -1,7 +1,5 @@
 package dev.custody.cli.commands;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.stream.Stream;
 import static dev.custody.model.Blocks.BLOCK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,9 +26,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,11 +1,11 @@
 package dev.custody.group.command;
 
-import dev.custody.group.delta.CopyQueue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.custody.custody.PeerRecord;
 import dev.custody.custody.Refusal;
 import dev.custody.custody.RegionCustody;
+import dev.custody.group.delta.CopyQueue;
 import dev.custody.group.peer.GroupMirror;
 import dev.custody.group.primary.AttemptRun;
 import dev.custody.group.primary.ChangeRules;

@@ -199,7 +199,11 @@ public final class CopyQueue {
         String message =
                 "%s may have %s %s, which needs up to %d bytes. It has %d available, before the job's other copies. Next: free space there"
                         .formatted(
-                                context.getRegions().peerRegion(), NO_SPACE_PHRASE, backupId, requiredBytes, capacity.availableBytes());
+                                context.getRegions().peerRegion(),
+                                NO_SPACE_PHRASE,
+                                backupId,
+                                requiredBytes,
+                                capacity.availableBytes());
         var shortageResult = new CommandResult(Outcome.FAILED, null, message, result.epoch(), null, null);
         return requiredBytes > capacity.availableBytes()
                 ? new GroupReply.Command(shortageResult)
@@ -465,9 +469,8 @@ public final class CopyQueue {
         String peerRegion = context.getRegions().peerRegion();
         long epoch = context.getProposed().getCustody().current().epoch();
         if (state == CopyProgress.State.NO_SPACE) {
-            String message =
-                    "%s has %s %s. Next: free space there, and repeat the command with a new request ID"
-                            .formatted(peerRegion, NO_SPACE_PHRASE, backupId);
+            String message = "%s has %s %s. Next: free space there, and repeat the command with a new request ID"
+                    .formatted(peerRegion, NO_SPACE_PHRASE, backupId);
             return new CommandResult(Outcome.FAILED, null, message, epoch, null, null);
         }
         String message =

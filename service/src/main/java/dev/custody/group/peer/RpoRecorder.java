@@ -92,7 +92,7 @@ public final class RpoRecorder {
             if (extended.maxAgeMillis() > 0) {
                 logMillis = Math.min(logMillis, nowMillis + BUSY_LOG_INTERVAL_MILLIS);
             }
-            if (nowMillis >= logMillis || (mark != null && mark.epoch() != getEpoch())) {
+            if (nowMillis >= logMillis) {
                 logSegments(List.of(extended), Segment.createEmpty(endMillis, rpoMillis, extended.cause()), nowMillis);
             }
         } else if (previous != null || verdict.isKnown() || mark != null) {
