@@ -126,7 +126,8 @@ final class GroupPrimary implements PrimaryTicker.Primary {
                 shard.ticker(),
                 shard.paths(),
                 shard.outages(),
-                shard.branchBudget());
+                shard.branchBudget(),
+                shard.attachments());
         this.lag = new LagControl(context, mirror, shard.transfers());
         this.heldMigrations = new HeldMigrations(context, lag);
         this.startup = new ServerStartup(

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientHosts the IP addresses of the clients in {@code unguardedWriters}
  * @param staleClientHosts those of the clients under which the sender, unless it is a standby, has replaced the content
  * @param recentClientHosts those that have only just appeared, and which a split does not fence yet
+ * @param diskWriters the sender's writers without an epoch, which a takeover inherits
  * @param abortedFailover the latest one; null unless the sender answers under a confirmed term
  * @param timeMillis the sender's wall clock, which gives the age of the times in {@code timeline}; null without that, and from 0.4.0
  * @param custodyAgeMillis a lower bound on the time since the sender got its custody, if it answers under a confirmed term
@@ -66,6 +67,7 @@ public record PeerReport(
         @Wire(71) List<String> clientHosts,
         @Wire(72) List<String> staleClientHosts,
         @Wire(73) List<String> recentClientHosts,
+        @Wire(74) List<PeerWriter> diskWriters,
         @Wire(501) @Nullable AbortedFailover abortedFailover,
         @Wire(502) @Nullable Long timeMillis,
         @Wire(503) @Nullable Long custodyAgeMillis) {
@@ -100,6 +102,7 @@ public record PeerReport(
                 clientHosts,
                 staleClientHosts,
                 recentClientHosts,
+                diskWriters,
                 abortedFailover,
                 timeMillis,
                 custodyAgeMillis);

@@ -146,6 +146,7 @@ final class ReleasedBackupFiguresTest {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 null,
                 null,
                 null);

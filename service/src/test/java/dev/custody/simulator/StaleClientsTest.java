@@ -486,6 +486,76 @@ final class StaleClientsTest {
     }
 
     @Test
+    void connectionThatEndedWithItsNodeDoesNotAdmitAClientOfTheOtherSide() {
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").isAttached()).isTrue();
+        pair.restartRegion(north, _ -> {});
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        south.clearAttachments(GROUP_NAME);
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isNull();
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(new ClientConnection(north, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+    }
+
+    @Test
+    void replacedServerStaysFencedAfterAPlannedFailover() {
+        attachMirroredClient();
+        var successor = new ClientConnection(north, 1, "192.0.2.2", "");
+        assertThat(successor.writeByte(0)).isNull();
+        successor.sendDisconnect();
+
+        completeJob(north, JobAction.FAILOVER, JobTarget.NONE);
+
+        assertThat(new ClientConnection(south, 0, "192.0.2.1", "").writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+        assertThat(south.awaitStatus(GROUP_NAME).clientEntries().fenced()).contains("192.0.2.1");
+        assertThat(new ClientConnection(south, 0, "192.0.2.2", "").writeByte(0)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleClientOfThePeerIsFencedOnceAnotherHasWrittenItsDisk(boolean closesBeforeCut) {
+        ClientConnection idle = attachMirroredClient();
+        if (closesBeforeCut) {
+            idle.closeSocket();
+            pair.scheduler.runFor(Duration.ofSeconds(5));
+        }
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        if (!closesBeforeCut) {
+            idle.closeSocket();
+        }
+        assertThat(new ClientConnection(south, 1, "192.0.2.2", "@2").writeByte(0))
+                .isNull();
+        pair.link.healPartitions();
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        var moved = new ClientConnection(south, 0, "192.0.2.1", "");
+        assertThat(moved.writeByte(0)).isEqualTo(DiskError.STALE_CLIENTS);
+
+        moved.sendDisconnect();
+        completeJob(north, JobAction.CLEAR_ATTACHMENTS, JobTarget.NONE);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        assertThat(south.awaitStatus(GROUP_NAME).clientEntries().fenced()).isNull();
+    }
+
+    @Test
+    void clientThatWasClearedAfterATakeoverIsNotFencedByALaterWriter() {
+        attachMirroredClient();
+        pair.cutLink();
+        south.forceTakeover(GROUP_NAME);
+        south.clearAttachments(GROUP_NAME);
+
+        assertThat(new ClientConnection(south, 1, "192.0.2.2", "").writeByte(0)).isNull();
+
+        assertThat(south.awaitStatus(GROUP_NAME).clientEntries().fenced()).isNull();
+    }
+
+    @Test
     void splitStopsNoClientWithEpoch() {
         splitWithClients("192.0.2.2", true);
 

@@ -12,6 +12,7 @@ import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.PrimaryTicker;
 import dev.custody.group.primary.ScanQueue;
 import dev.custody.group.primary.ServerControl;
+import dev.custody.group.rpc.AttachmentQueries;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
@@ -96,11 +97,15 @@ public final class GroupMirror {
             PrimaryTicker ticker,
             PathMonitor paths,
             OutageMonitor outages,
-            BranchBudget budget) {
+            BranchBudget budget,
+            AttachmentQueries attachments) {
         this.context = context;
         this.ticker = ticker;
         this.peerClients = new PeerClients(
-                context, this::measureStandbyAgeMillis, () -> getChannel().exchangeReports());
+                context,
+                attachments,
+                this::measureStandbyAgeMillis,
+                () -> getChannel().exchangeReports());
         this.localReport = new LocalReport(context, this, servers);
         this.writeTimes = writeTimes;
         Network link = transfers.getLink();

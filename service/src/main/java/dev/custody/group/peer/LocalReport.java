@@ -126,6 +126,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
                 mirror.getPeerClients().reportClientHosts(),
                 mirror.getPeerClients().listStaleClientHosts(),
                 mirror.getPeerClients().listRecentHosts(),
+                mirror.getPeerClients().listDiskWriters(),
                 includesHosts
                         ? state.getRequests()
                                 .findAbortedFailover(context.getLoop().getWallClockMillis())

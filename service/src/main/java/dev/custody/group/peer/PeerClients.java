@@ -1,11 +1,15 @@
 package dev.custody.group.peer;
 
 import dev.custody.group.primary.PrimaryContext;
+import dev.custody.group.rpc.AttachmentQueries;
+import dev.custody.group.rpc.UnguardedWriter;
 import dev.custody.group.state.GroupCommand;
 import dev.custody.group.state.GroupState;
 import dev.custody.group.state.PeerHosts;
 import dev.custody.group.state.UnguardedWriters;
+import dev.custody.mirror.Layout;
 import dev.custody.mirror.PeerReport;
+import dev.custody.mirror.PeerWriter;
 import dev.custody.model.FeatureLevels;
 import dev.custody.model.NameLists;
 import java.time.Duration;
@@ -14,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Exchanges the clients of {@code GROUP/DISK} with the peer, which must not let them write onto other content after a takeover or a split. */
@@ -22,14 +27,21 @@ final class PeerClients {
     private static final Duration RECENT_DURATION = Duration.ofSeconds(3);
 
     private final PrimaryContext context;
+    private final AttachmentQueries queries;
     private final Runnable exchangeReports;
     private final Map<String, Long> firstMillisByHost = new HashMap<>();
     private final LongSupplier measureAgeMillis;
     private boolean hasReportedClients;
     private List<String> reportedHosts = List.of();
+    private boolean isQueryRunning;
 
     /** {@code measureAgeMillis} gives the age of the oldest write that the standby lacks, or 0. */
-    PeerClients(PrimaryContext context, LongSupplier measureAgeMillis, Runnable exchangeReports) {
+    PeerClients(
+            PrimaryContext context,
+            AttachmentQueries queries,
+            LongSupplier measureAgeMillis,
+            Runnable exchangeReports) {
+        this.queries = queries;
         this.exchangeReports = exchangeReports;
         this.measureAgeMillis = measureAgeMillis;
         this.context = context;
@@ -90,6 +102,7 @@ final class PeerClients {
         }
         GroupState state = context.getProposed();
         recordPeerHosts(report);
+        recordPeerWriters(report);
         UnguardedWriters writers = state.getUnguardedWriters();
         if (report.unguardedWriters().isEmpty()) {
             if (writers.findReportedPeerClients() != null || writers.hasStalePeerClients()) {
@@ -104,6 +117,30 @@ final class PeerClients {
             if (!Objects.equals(description, writers.findReportedPeerClients())) {
                 context.propose(new GroupCommand.RecordPeerClients(description));
             }
+        }
+    }
+
+    /** Returns {@link PeerReport#diskWriters}. */
+    List<PeerWriter> listDiskWriters() {
+        GroupState state = context.getCommitted();
+        Layout layout = state.getChain().getLayout();
+        return layout == null || state.getUnguardedWriters().isEmpty()
+                ? List.of()
+                : state.getExternalClients().listWriters(layout, state.getUnguardedWriters()::containsNetworkWriter);
+    }
+
+    /** Only a standby learns of new writers. After its takeover, it forgets those whose entries have ended. */
+    private void recordPeerWriters(PeerReport report) {
+        GroupState state = context.getProposed();
+        List<PeerWriter> known = state.getExternalClients().getPeerWriters();
+        List<PeerWriter> writers = state.getCustody().current().isStandby()
+                        && !report.record().custody().isStandby()
+                ? report.diskWriters()
+                : known.stream()
+                        .filter(writer -> report.diskWriters().stream().anyMatch(writer::isSameClient))
+                        .toList();
+        if (!writers.equals(known)) {
+            context.propose(new GroupCommand.RecordPeerWriters(writers));
         }
     }
 
@@ -139,15 +176,47 @@ final class PeerClients {
         boolean isSplit = state.getCustody().needsResync(state.getChain().listSnapshotIds());
         boolean keepsFences = !state.getCustody().current().isStandby()
                 || report.record().custody().isStandby();
-        PeerHosts hosts = known.applyReport(
-                report.clientHosts(),
-                host -> (isSplit
-                                && (!report.recentClientHosts().contains(host)
-                                        || known.admitted().contains(host)))
-                        || report.staleClientHosts().contains(host)
-                        || (keepsFences && known.fenced().contains(host)),
-                state.getUnguardedWriters().listClientHosts(Long.MAX_VALUE));
-        if (!hosts.equals(known)) {
+        Predicate<String> hasOtherContent = host -> (isSplit
+                        && (!report.recentClientHosts().contains(host)
+                                || known.admitted().contains(host)))
+                || report.staleClientHosts().contains(host)
+                || (keepsFences && known.fenced().contains(host));
+        List<String> sharedHosts = state.getUnguardedWriters().listClientHosts(Long.MAX_VALUE).stream()
+                .filter(host -> report.clientHosts().contains(host)
+                        && hasOtherContent.test(host)
+                        && !known.hasOtherContent(host))
+                .toList();
+        logPeerHosts(known.applyReport(
+                report.clientHosts(), hasOtherContent.and(host -> !sharedHosts.contains(host)), List.of()));
+        if (!sharedHosts.isEmpty() && !isQueryRunning) {
+            decideSharedHosts(sharedHosts);
+        }
+    }
+
+    /** An entry outlasts a connection that ended with its node, so only the gateways know from which hosts one is open. */
+    private void decideSharedHosts(List<String> sharedHosts) {
+        List<Long> connectionIds = context.getProposed().listCurrentConnectionIds();
+        isQueryRunning = true;
+        queries.startQuery(context.getGroupName(), attachments -> {
+            isQueryRunning = false;
+            if (context.isStopped()) {
+                return;
+            }
+            UnguardedWriters writers = context.getProposed().getUnguardedWriters();
+            List<String> openHosts = attachments.entries().stream()
+                    .map(entry -> entry.client().connectionId())
+                    .filter(id -> id != null && connectionIds.contains(id) && writers.containsWriter(id))
+                    .map(writers::getDescription)
+                    .flatMap(UnguardedWriter::parseHost)
+                    .toList();
+            PeerHosts known = context.getProposed().getExternalClients().getPeerHosts();
+            logPeerHosts(known.applyReport(
+                    known.all(), host -> known.hasOtherContent(host) || sharedHosts.contains(host), openHosts));
+        });
+    }
+
+    private void logPeerHosts(PeerHosts hosts) {
+        if (!hosts.equals(context.getProposed().getExternalClients().getPeerHosts())) {
             context.propose(new GroupCommand.RecordPeerHosts(hosts));
         }
     }

@@ -2,6 +2,7 @@ package dev.custody.group.state;
 
 import dev.custody.group.rpc.ExternalClient;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.PeerWriter;
 import dev.custody.model.Stored;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExternalClients {
     private static final int MAX_REPLACED_WRITER_COUNT = 1024;
+
+    /** The connection ID of a writer that a takeover has inherited from the peer region. */
+    private static final long PEER_CONNECTION_ID = -1;
 
     /** {@code epoch} is the region's when the entry was logged. A client with a higher one has started since. */
     public record Writer(
@@ -57,6 +63,59 @@ public final class ExternalClients {
     @Stored("lostPeerHosts")
     private final Set<String> lostPeerHosts = new TreeSet<>();
 
+    /** The writers that the peer reported while this region was its standby, for as long as it has their entries. */
+    @Stored("peerWriters")
+    private List<PeerWriter> peerWriters = List.of();
+
+    public List<PeerWriter> getPeerWriters() {
+        return peerWriters;
+    }
+
+    /** Lists the writers, current and replaced, whose connection IDs satisfy {@code isReported}. */
+    public List<PeerWriter> listWriters(Layout layout, LongPredicate isReported) {
+        return Stream.concat(writers.values().stream(), replacedWriters.stream())
+                .filter(writer -> isReported.test(writer.connectionId())
+                        && writer.diskNumber() < layout.diskNames().size())
+                .map(writer -> new PeerWriter(
+                        layout.diskNames().get(writer.diskNumber()),
+                        writer.identity(),
+                        !writer.equals(writers.get(writer.diskNumber()))))
+                .toList();
+    }
+
+    /** Such a writer may follow its address, but not once another client has written its disk. Its epoch of 0 fences no {@code @EPOCH}. */
+    void inheritPeerWriters(Layout layout) {
+        for (PeerWriter peerWriter : peerWriters) {
+            int diskNumber = layout.diskNames().indexOf(peerWriter.diskName());
+            if (diskNumber < 0) {
+                continue;
+            }
+            var writer = new Writer(diskNumber, PEER_CONNECTION_ID, peerWriter.identity(), 0, 0);
+            if (peerWriter.isReplaced()) {
+                addReplacedWriter(writer);
+            } else {
+                writers.put(diskNumber, writer);
+            }
+        }
+    }
+
+    private void recordPeerWriters(List<PeerWriter> reported, @Nullable Layout layout) {
+        for (PeerWriter former : peerWriters) {
+            if (layout != null && reported.stream().noneMatch(former::isSameClient)) {
+                int diskNumber = layout.diskNames().indexOf(former.diskName());
+                removeWriters(writer -> writer.connectionId() == PEER_CONNECTION_ID
+                        && writer.diskNumber() == diskNumber
+                        && writer.identity().equals(former.identity()));
+            }
+        }
+        peerWriters = reported;
+    }
+
+    private void removeWriters(Predicate<Writer> isRemoved) {
+        writers.values().removeIf(isRemoved);
+        replacedWriters.removeIf(isRemoved);
+    }
+
     public PeerHosts getPeerHosts() {
         return peerHosts;
     }
@@ -75,6 +134,7 @@ public final class ExternalClients {
 
     void recordPeerRollback() {
         lostPeerHosts.addAll(peerHosts.fenced());
+        peerWriters = List.of();
     }
 
     /** Call it when the content is replaced by other than the peer's. */
@@ -83,8 +143,9 @@ public final class ExternalClients {
     }
 
     /** Call it when an operator clears the peer's clients that a takeover has made stale. */
-    void admitPeerHosts() {
+    void admitPeerClients() {
         peerHosts = peerHosts.admitAll();
+        writers.values().removeIf(writer -> writer.connectionId() == PEER_CONNECTION_ID);
     }
 
     public long getResumedTerm() {
@@ -164,7 +225,7 @@ public final class ExternalClients {
         }
     }
 
-    void apply(GroupCommand.ExternalClientCommand command, long epoch) {
+    void apply(GroupCommand.ExternalClientCommand command, long epoch, @Nullable Layout layout) {
         switch (command) {
             case GroupCommand.RecordEpochClient(int diskNumber) -> epochClientDiskNumbers.add(diskNumber);
             case GroupCommand.RecordDiskWriter(int diskNumber, long connectionId, String identity, long timeMillis) -> {
@@ -179,10 +240,9 @@ public final class ExternalClients {
             }
             case GroupCommand.RecordRivalWriter(int diskNumber, long connectionId, String identity, long timeMillis) ->
                 addReplacedWriter(new Writer(diskNumber, connectionId, identity, epoch, timeMillis));
-            case GroupCommand.RemoveDiskWriter(long connectionId) -> {
-                writers.values().removeIf(writer -> writer.connectionId() == connectionId);
-                replacedWriters.removeIf(writer -> writer.connectionId() == connectionId);
-            }
+            case GroupCommand.RemoveDiskWriter(long connectionId) ->
+                removeWriters(writer -> writer.connectionId() == connectionId);
+            case GroupCommand.RecordPeerWriters(List<PeerWriter> reported) -> recordPeerWriters(reported, layout);
             case GroupCommand.RecordResumption(long term, boolean needsConfirmation) -> {
                 resumedTerm = term;
                 unconfirmedEpoch = needsConfirmation ? epoch : null;

@@ -9,6 +9,7 @@ import dev.custody.custody.WitnessTerms;
 import dev.custody.mirror.DeletionNotice;
 import dev.custody.mirror.Delta;
 import dev.custody.mirror.Layout;
+import dev.custody.mirror.PeerWriter;
 import dev.custody.mirror.Snapshot;
 import dev.custody.model.AuditEvent;
 import dev.custody.model.Backup;
@@ -161,6 +162,9 @@ public sealed interface GroupCommand {
 
     @Stored("RecordPeerHosts")
     record RecordPeerHosts(@Stored("hosts") PeerHosts hosts) implements ExternalClientCommand {}
+
+    @Stored("RecordPeerWriters")
+    record RecordPeerWriters(@Stored("writers") List<PeerWriter> writers) implements ExternalClientCommand {}
 
     @Stored("ClearFencedClients")
     record ClearFencedClients() implements ExternalClientCommand {}

@@ -592,7 +592,8 @@ public final class GroupState {
         CustodyRecord before = custody.current();
         long previousActiveSinceEpoch = custody.activeSinceEpoch();
         Layout previousLayout = chain.getLayout();
-        if (isContentReplacedBy(command)) {
+        boolean isContentReplaced = isContentReplacedBy(command);
+        if (isContentReplaced) {
             removedDisks.forgetRemovals();
             getExternalClients().forgetDisks();
             if (!(command instanceof GroupCommand.TakeOver)) {
@@ -600,12 +601,15 @@ public final class GroupState {
             }
         }
         if (command instanceof GroupCommand.ClearUnguardedWriters && unguardedWriters.hasStalePeerClients()) {
-            getExternalClients().admitPeerHosts();
+            getExternalClients().admitPeerClients();
         }
         if (command instanceof GroupCommand.TakeOver) {
             unguardedWriters.recordTakeover(findPeerClientsAtTakeover());
         }
         applyCommand(index, command, editor);
+        if (isContentReplaced && command instanceof GroupCommand.TakeOver && chain.getLayout() != null) {
+            getExternalClients().inheritPeerWriters(chain.getLayout());
+        }
         boolean cancelsPurges = command instanceof GroupCommand.Seal && backups.cancelPurges();
         if (cancelsPurges
                 || !Objects.equals(previousLayout, chain.getLayout())
@@ -674,7 +678,7 @@ public final class GroupState {
             }
             case GroupCommand.ExternalClientCommand clientCommand -> {
                 externalClients = getExternalClients();
-                externalClients.apply(clientCommand, custody.current().epoch());
+                externalClients.apply(clientCommand, custody.current().epoch(), chain.getLayout());
             }
             case GroupCommand.HandoverCommand handoverCommand -> handovers.apply(index, handoverCommand, this);
             case GroupCommand.ClaimDisk claim -> {

@@ -162,6 +162,11 @@ public final class UnguardedWriters {
         return descriptions.containsKey(connectionId);
     }
 
+    public boolean containsNetworkWriter(long connectionId) {
+        String description = descriptions.get(connectionId);
+        return description != null && !UnguardedWriter.isLocal(description);
+    }
+
     public boolean isWriterStale(long connectionId) {
         return staleConnectionIds.contains(connectionId);
     }
