@@ -67,7 +67,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
     /** A clone's unanswered read stops counting after this time, because its origin may be stalled. */
     private static final Duration CLONE_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
 
-    /** A clone repeats its read of a backup after a timeout, so an older one may have no caller. Any other caller resends it. */
+    /** A clone repeats its read of a backup after a timeout, so an older one may have no caller. */
     private static final long MAX_BACKUP_READ_WAIT_MILLIS = 5_000;
 
     private final PrimaryContext context;
@@ -293,7 +293,7 @@ final class GroupPrimary implements PrimaryTicker.Primary {
             NodeId caller, GroupRequest.Read read, Consumer<GroupReply> respond, Runnable retryLater) {
         long arrivalMillis = context.getLoop().getMonotonicMillis();
         Consumer<Runnable> start = releaseMemory -> {
-            boolean mayBeAbandoned = read.attachment().backupId() != null
+            boolean mayBeAbandoned = read.attachment().isCloneOrigin()
                     && context.getLoop().getMonotonicMillis() - arrivalMillis > MAX_BACKUP_READ_WAIT_MILLIS;
             if (context.isStopped()
                     || mayReadOrigin(read)

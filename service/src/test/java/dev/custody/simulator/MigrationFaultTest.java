@@ -203,24 +203,7 @@ final class MigrationFaultTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 20, 200, 1_000})
     void removalOfADiskEndsAMigrationThatHasJustBeenDeclared(int delayMillis) {
-        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
-        ServerSpec machine = spec.servers().getFirst();
-        var reduced = new ServerSpec(
-                "db",
-                1,
-                machine.driver(),
-                Map.of(),
-                machine.hosts(),
-                machine.disks().subList(0, 1));
-        var removal = new GroupRequest.ApplySpec(
-                Deployment.replaceServers(spec, List.of(reduced), null),
-                false,
-                null,
-                false,
-                "removal",
-                "ann",
-                true,
-                Map.of());
+        GroupRequest.ApplySpec removal = createRemoval();
         List<ServerInstance> signalledInstances = new ArrayList<>();
         source.stopRequestListener = signalledInstances::add;
         source.isThawPending = true;
@@ -250,6 +233,15 @@ final class MigrationFaultTest {
         migrations.awaitRunningServer();
 
         assertThat(source.bootCount + target.bootCount).isOne();
+    }
+
+    @Test
+    void removalOfADiskNamesTheServerWhoseNodeIsDown() {
+        north.region().listNodes().getFirst().crash();
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+
+        assertThat(north.awaitReply(GROUP_NAME, createRemoval()).result().message())
+                .endsWith(ServerStopText.UNSTOPPED_PREFIX + "db");
     }
 
     @Test
@@ -297,6 +289,27 @@ final class MigrationFaultTest {
         source.isThawPending = true;
         assertThat(migrations.changeServer(MIGRATE, targetName)).isNull();
         pair.scheduler.runFor(Duration.ofSeconds(1));
+    }
+
+    private GroupRequest.ApplySpec createRemoval() {
+        GroupSpec spec = north.awaitDetail(GROUP_NAME).spec();
+        ServerSpec machine = spec.servers().getFirst();
+        var reduced = new ServerSpec(
+                "db",
+                1,
+                machine.driver(),
+                Map.of(),
+                machine.hosts(),
+                machine.disks().subList(0, 1));
+        return new GroupRequest.ApplySpec(
+                Deployment.replaceServers(spec, List.of(reduced), null),
+                false,
+                null,
+                false,
+                "removal",
+                "ann",
+                true,
+                Map.of());
     }
 
     private void assertCancellation(String expectedReason) {

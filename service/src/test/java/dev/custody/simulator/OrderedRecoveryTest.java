@@ -1,5 +1,6 @@
 package dev.custody.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -354,6 +355,21 @@ class OrderedRecoveryTest {
                 .extracting(event -> event.epoch())
                 .containsExactlyInAnyOrder(1L, epoch);
         assertThat(starts).extracting(Step::region).containsOnly("south");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an active region's takeover waits for no server", withExceptions = AssertionError.class)
+    void takeoverByTheOlderSideOfASplitWaitsForTheServerThatItRestarts() {
+        createTiers(1);
+        runJob(pair.south, JobAction.TAKEOVER, true, List.of(OTHER));
+        hostsByRegion.get("north").values().forEach(host -> host.listAdoptedInstances().stream()
+                .filter(instance -> instance.groupName().equals(OTHER))
+                .forEach(host::killInstance));
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+
+        assertThat(runJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER)).get(OTHER).outcome()).isEqualTo(Outcome.DONE);
+
+        assertThat(listReadyGroups("north")).contains(OTHER);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.custody.simulator;
 
+import dev.custody.group.rpc.GroupReply;
+import org.junit.jupiter.api.Test;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,5 +60,30 @@ final class UnsentReadsTest {
 
         assertThat(results.stream().filter(result -> result.getNow(false)).count())
                 .isEqualTo(results.size());
+    }
+
+    @Test
+    void answersReadsOfABackupThatAlwaysWaitLongForMemory() {
+        int readBytes = 64 << 10;
+        Site site = new PairFixture().north;
+        String backupId = BackupFixture.completeJob(site, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        var liveRead = new GroupRequest.Read(BackupFixture.attachDisk(site, GROUP_NAME, null), 0, readBytes);
+        var backupRead = new GroupRequest.Read(BackupFixture.attachDisk(site, GROUP_NAME, backupId), 0, readBytes);
+        site.region().getNetwork().setBulkSentExecutor(task -> site.scheduler().schedule(Duration.ofSeconds(6), task));
+        for (int readIndex = 0; readIndex < (128 << 20) / readBytes; readIndex++) {
+            repeatRead(site, liveRead);
+        }
+        site.scheduler().runFor(Duration.ofSeconds(1));
+
+        List<CompletableFuture<GroupReply.Data>> replies = Stream.generate(() -> site.region().callGroup(GROUP_NAME, backupRead))
+                .limit(10)
+                .toList();
+        site.scheduler().runFor(Duration.ofSeconds(13));
+
+        assertThat(replies).allSatisfy(reply -> assertThat(reply).isCompletedWithValueMatching(data -> data.error() == null));
+    }
+
+    private static void repeatRead(Site site, GroupRequest.Read read) {
+        var _ = site.region().callGroup(GROUP_NAME, read).thenRun(() -> repeatRead(site, read));
     }
 }

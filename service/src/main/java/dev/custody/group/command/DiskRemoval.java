@@ -1,5 +1,6 @@
 package dev.custody.group.command;
 
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.Refusal;
@@ -124,6 +125,14 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
         }
         return listAffectedServers(request.spec()).stream()
                 .filter(killedNames::contains)
+                .toList();
+    }
+
+    /** Lists the servers that lose a disk, and whose instances are not known to have exited, as on a node that is down. */
+    List<String> listUnstoppedServers(GroupSpec newSpec) {
+        Collection<Map<String, UUID>> instanceIds = context.getProposed().getOwners().copyInstanceIds().values();
+        return listAffectedServers(newSpec).stream()
+                .filter(name -> instanceIds.stream().anyMatch(idsByServer -> idsByServer.containsKey(name)))
                 .toList();
     }
 

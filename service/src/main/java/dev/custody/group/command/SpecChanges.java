@@ -1,5 +1,6 @@
 package dev.custody.group.command;
 
+import dev.custody.group.primary.StopResult;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -309,7 +310,7 @@ public final class SpecChanges {
         long timeMillis = context.getLoop().getWallClockMillis();
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout());
         List<Integer> removedNumbers = removal.listRemovedNumbers(request.spec());
-        String kills = CommandResults.describeKilled(removal.listKilledServers(request));
+        String stopEffects = CommandResults.describeUnstopped(new StopResult(removal.listUnstoppedServers(request.spec()), removal.listKilledServers(request)));
         String backupId = removal.removesWrittenDisk(request.spec()) ? removal.createBackup(request) : null;
         boolean keepsMirroring = keepsMirroring(request);
         if (!retentions.isEmpty() && !keepsMirroring) {
@@ -326,7 +327,7 @@ public final class SpecChanges {
                         AuditedChange.describeApply(request, layout.spec(), timeMillis, notes),
                         createOrigins(layout.withSpec(request.spec()), retentions, keepsMirroring)),
                 removedNumbers.isEmpty() ? null : removal.createErasure(removedNumbers));
-        return new CommandResult(Outcome.DONE, null, "changed" + kills, context.getProposedEpoch(), null, backupId);
+        return new CommandResult(Outcome.DONE, null, "changed" + stopEffects, context.getProposedEpoch(), null, backupId);
     }
 
     private @Nullable List<CloneOrigin> createOrigins(

@@ -38,6 +38,11 @@ public record Attachment(
         this(diskNumber, sizeBytes, activeSinceEpoch, backupId, null, 0, 0, null, null);
     }
 
+    /** A clone reads its origin without an attach, and so without a log index. */
+    public boolean isCloneOrigin() {
+        return backupId != null && logIndex == 0;
+    }
+
     public Attachment markHandoverTarget(long connectionId) {
         return new Attachment(
                 diskNumber,
