@@ -3,7 +3,7 @@
 - **Found by** a model that read the code; reproduced in the simulator.
 - **Symptom.** The guest stayed paused until the hold ended.
 - **Cause.** [The first fix](held-writes-froze-migrating-guest.md) cancelled only after 5 s of a hold. A guest whose writes wait changes little memory, so those are the seconds in which it converges.
-- **Fix.** A migration is refused or cancelled once the hold is imminent, which is up to 8 s before it. Only a primary's first 5 s are exempt.
-- **What remains.** An isolation under `on_isolation: hold` has no such warning, so the time until the host has the cancellation remains. That was not reproduced.
+- **Fix.** A migration is refused or cancelled once the hold is imminent, which is up to 8 s before one at the RPO, and 3 s before the end of a write lease. Only a primary's first 5 s are exempt.
+- **What remains.** A hold in those 5 s, or a host that gets the cancellation late, can still meet the last phase. That was not reproduced.
 - **Cost.** With an RPO of a few seconds, a short stall of the mirror fails a migration. The guest then runs on.
-- **Test.** `MigrationFaultTest.beginsNoLastPhaseAtTheStartOfAHold`.
+- **Test.** `MigrationFaultTest.beginsNoLastPhaseAtTheStartOfAHold` and `cancelsAMigrationBeforeAnIsolationHoldsWrites`.

@@ -5,6 +5,8 @@ import static dev.custody.model.ServerAction.RESTART;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.custody.api.model.Json;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.CustodyState;
 import dev.custody.model.GroupSpec;
@@ -20,6 +22,7 @@ import dev.custody.model.ServerStatus;
 import dev.custody.model.ServerStopText;
 import dev.custody.model.WriteRestriction;
 import dev.custody.servers.ServerInstance;
+import dev.custody.witness.RegionWitness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,6 +186,32 @@ final class MigrationFaultTest {
         pair.scheduler.runFor(Duration.ofSeconds(4));
 
         assertThat(source.listLiveAppenders()).isNotEmpty().noneMatch(RecordAppender::isPaused);
+    }
+
+    @Test
+    void cancelsAMigrationBeforeAnIsolationHoldsWrites() {
+        var witness = new SimulatedWitness(pair.scheduler);
+        for (Site site : List.of(north, pair.south)) {
+            site.region().getWitnessStore().startAgents((_, request) -> witness.sendRequest(request));
+            site.region().getWitnessStore().updateEntry(_ -> RegionWitness.createSettings(1, WitnessFixture.ADDRESS));
+        }
+        ObjectNode spec = Json.MAPPER.valueToTree(north.awaitDetail(GROUP_NAME).spec());
+        spec.put("auto_takeover_millis", 30_000).put("on_isolation", "hold");
+        north.awaitReply(
+                GROUP_NAME, new GroupRequest.ApplySpec(Json.MAPPER.convertValue(spec, GroupSpec.class), false));
+        pair.scheduler.runFor(Duration.ofSeconds(20));
+        beginPendingMigration();
+        pair.cutLink();
+        pair.scheduler.runFor(Duration.ofSeconds(40));
+        assertThat(migrations.readServer().handover().phase()).isEqualTo(Phase.PENDING);
+
+        witness.cutPath("north");
+        while (migrations.readServer().handover().phase() == Phase.PENDING) {
+            pair.scheduler.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(north.awaitStatus(GROUP_NAME).writeRestriction()).isEqualTo(WriteRestriction.NONE);
+        assertCancellation("writes are held");
     }
 
     /** An idle machine notices a restart of its node only at its next request. */

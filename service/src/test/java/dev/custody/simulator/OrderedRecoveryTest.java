@@ -1,6 +1,5 @@
 package dev.custody.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -44,6 +43,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three tiers and an unrelated group, with the production supervisor in both regions. */
 class OrderedRecoveryTest {
@@ -362,12 +362,18 @@ class OrderedRecoveryTest {
     void takeoverByTheOlderSideOfASplitWaitsForTheServerThatItRestarts() {
         createTiers(1);
         runJob(pair.south, JobAction.TAKEOVER, true, List.of(OTHER));
-        hostsByRegion.get("north").values().forEach(host -> host.listAdoptedInstances().stream()
-                .filter(instance -> instance.groupName().equals(OTHER))
-                .forEach(host::killInstance));
+        hostsByRegion
+                .get("north")
+                .values()
+                .forEach(host -> host.listAdoptedInstances().stream()
+                        .filter(instance -> instance.groupName().equals(OTHER))
+                        .forEach(host::killInstance));
         pair.scheduler.runFor(Duration.ofSeconds(10));
 
-        assertThat(runJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER)).get(OTHER).outcome()).isEqualTo(Outcome.DONE);
+        assertThat(runJob(pair.north, JobAction.TAKEOVER, false, List.of(OTHER))
+                        .get(OTHER)
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
 
         assertThat(listReadyGroups("north")).contains(OTHER);
     }

@@ -1,11 +1,10 @@
 package dev.custody.simulator;
 
-import dev.custody.group.rpc.GroupReply;
-import org.junit.jupiter.api.Test;
 import static dev.custody.simulator.PairFixture.GROUP_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupMessage;
+import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.model.JobAction;
 import dev.custody.model.JobTarget;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -66,7 +66,8 @@ final class UnsentReadsTest {
     void answersReadsOfABackupThatAlwaysWaitLongForMemory() {
         int readBytes = 64 << 10;
         Site site = new PairFixture().north;
-        String backupId = BackupFixture.completeJob(site, JobAction.CREATE_BACKUP, JobTarget.NONE).backupId();
+        String backupId = BackupFixture.completeJob(site, JobAction.CREATE_BACKUP, JobTarget.NONE)
+                .backupId();
         var liveRead = new GroupRequest.Read(BackupFixture.attachDisk(site, GROUP_NAME, null), 0, readBytes);
         var backupRead = new GroupRequest.Read(BackupFixture.attachDisk(site, GROUP_NAME, backupId), 0, readBytes);
         site.region().getNetwork().setBulkSentExecutor(task -> site.scheduler().schedule(Duration.ofSeconds(6), task));
@@ -75,12 +76,14 @@ final class UnsentReadsTest {
         }
         site.scheduler().runFor(Duration.ofSeconds(1));
 
-        List<CompletableFuture<GroupReply.Data>> replies = Stream.generate(() -> site.region().callGroup(GROUP_NAME, backupRead))
+        List<CompletableFuture<GroupReply.Data>> replies = Stream.generate(
+                        () -> site.region().callGroup(GROUP_NAME, backupRead))
                 .limit(10)
                 .toList();
         site.scheduler().runFor(Duration.ofSeconds(13));
 
-        assertThat(replies).allSatisfy(reply -> assertThat(reply).isCompletedWithValueMatching(data -> data.error() == null));
+        assertThat(replies)
+                .allSatisfy(reply -> assertThat(reply).isCompletedWithValueMatching(data -> data.error() == null));
     }
 
     private static void repeatRead(Site site, GroupRequest.Read read) {

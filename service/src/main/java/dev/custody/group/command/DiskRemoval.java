@@ -1,6 +1,5 @@
 package dev.custody.group.command;
 
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import dev.custody.custody.Refusal;
@@ -21,6 +20,7 @@ import dev.custody.model.GroupSpec;
 import dev.custody.model.RefusalReason;
 import dev.custody.model.RegionHosts;
 import dev.custody.model.ServerSpec;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -130,7 +130,8 @@ public record DiskRemoval(PrimaryContext context, ServerControl servers, PointCr
 
     /** Lists the servers that lose a disk, and whose instances are not known to have exited, as on a node that is down. */
     List<String> listUnstoppedServers(GroupSpec newSpec) {
-        Collection<Map<String, UUID>> instanceIds = context.getProposed().getOwners().copyInstanceIds().values();
+        Collection<Map<String, UUID>> instanceIds =
+                context.getProposed().getOwners().copyInstanceIds().values();
         return listAffectedServers(newSpec).stream()
                 .filter(name -> instanceIds.stream().anyMatch(idsByServer -> idsByServer.containsKey(name)))
                 .toList();

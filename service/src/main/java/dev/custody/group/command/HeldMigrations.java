@@ -46,7 +46,8 @@ public final class HeldMigrations {
         WriteRestriction restriction = lag.computeRestriction();
         return restriction == WriteRestriction.HELD
                         || restriction == WriteRestriction.ISOLATED
-                        || (isPastFirstContact(context.getLoop().getMonotonicMillis()) && lag.isHoldImminent())
+                        || (isPastFirstContact(context.getLoop().getMonotonicMillis())
+                                && (lag.isHoldImminent() || lag.isIsolationImminent()))
                 ? REASON
                 : null;
     }

@@ -1,6 +1,5 @@
 package dev.custody.group.command;
 
-import dev.custody.group.primary.StopResult;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +12,7 @@ import dev.custody.group.primary.CommandResults;
 import dev.custody.group.primary.PrimaryContext;
 import dev.custody.group.primary.ServerControl;
 import dev.custody.group.primary.StateLimits;
+import dev.custody.group.primary.StopResult;
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
 import dev.custody.group.state.AuditedChange;
@@ -310,7 +310,8 @@ public final class SpecChanges {
         long timeMillis = context.getLoop().getWallClockMillis();
         Layout layout = requireNonNull(context.getProposed().getChain().getLayout());
         List<Integer> removedNumbers = removal.listRemovedNumbers(request.spec());
-        String stopEffects = CommandResults.describeUnstopped(new StopResult(removal.listUnstoppedServers(request.spec()), removal.listKilledServers(request)));
+        String stopEffects = CommandResults.describeUnstopped(
+                new StopResult(removal.listUnstoppedServers(request.spec()), removal.listKilledServers(request)));
         String backupId = removal.removesWrittenDisk(request.spec()) ? removal.createBackup(request) : null;
         boolean keepsMirroring = keepsMirroring(request);
         if (!retentions.isEmpty() && !keepsMirroring) {
@@ -327,7 +328,8 @@ public final class SpecChanges {
                         AuditedChange.describeApply(request, layout.spec(), timeMillis, notes),
                         createOrigins(layout.withSpec(request.spec()), retentions, keepsMirroring)),
                 removedNumbers.isEmpty() ? null : removal.createErasure(removedNumbers));
-        return new CommandResult(Outcome.DONE, null, "changed" + stopEffects, context.getProposedEpoch(), null, backupId);
+        return new CommandResult(
+                Outcome.DONE, null, "changed" + stopEffects, context.getProposedEpoch(), null, backupId);
     }
 
     private @Nullable List<CloneOrigin> createOrigins(

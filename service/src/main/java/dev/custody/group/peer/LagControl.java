@@ -12,6 +12,7 @@ import dev.custody.model.SuspensionReason;
 import dev.custody.model.WriteRestriction;
 import dev.custody.runtime.flow.WaitMeter;
 import dev.custody.runtime.flow.WaitReason;
+import dev.custody.witness.Leases;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -149,6 +150,11 @@ public final class LagControl {
         long leadMillis = Math.min(
                 IMMINENT_HOLD_MILLIS, rpoMillis / 2 - rpoMillis / ProtectionRules.ACKNOWLEDGEMENT_MARGINS_PER_RPO);
         return lease.isIsolated() || holdsWritesAt(Math.min(rpoMillis, mirror.measureStandbyAgeMillis()) + leadMillis);
+    }
+
+    /** Returns whether the write lease is in its last third, and no renewal is expected. */
+    public boolean isIsolationImminent() {
+        return lease.isIsolatedWithin(Leases.HOLDER_MILLIS / 3);
     }
 
     private boolean holdsWritesAt(long ageMillis) {

@@ -65,6 +65,11 @@ final class WriteLease {
 
     /** Returns whether writes are held, or would be. An idle group has no lease from its standby, but can get one. */
     boolean isIsolated() {
+        return isIsolatedWithin(0);
+    }
+
+    /** Returns whether writes will be held after {@code leadMillis}, unless the lease is renewed. */
+    boolean isIsolatedWithin(long leadMillis) {
         if (!isRequired) {
             return false;
         }
@@ -74,7 +79,7 @@ final class WriteLease {
                 && (peer.custody().isStandby() || mayGrantWhileActive(peer))
                 && channel.findReachablePeer() != null
                 && !(isGrantOverdue(nowMillis) && nowMillis - lastRequestMillis < GRANT_TIMEOUT_MILLIS);
-        return !isGrantExpected && measureRemainingMillis(nowMillis) == 0;
+        return !isGrantExpected && measureRemainingMillis(nowMillis) <= leadMillis;
     }
 
     void handleGrant(LeaseGrant grant) {
