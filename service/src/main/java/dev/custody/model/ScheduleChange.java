@@ -18,10 +18,15 @@ public record ScheduleChange(List<PointSchedule> before, List<PointSchedule> aft
             return keepMillis;
         }
         PointSchedule longest = Collections.max(after, Comparator.comparingLong(PointSchedule::keepMillis));
+        List<PointSchedule> predecessors = before.stream()
+                .filter(entry -> entry.everyMillis() == longest.everyMillis())
+                .toList();
+        // Without a predecessor, it is unknown which entry was removed and which was changed.
         boolean isLongestReduced = isSingleApply
-                && before.stream()
-                        .noneMatch(entry -> entry.keepMillis() == longest.keepMillis()
-                                || (entry.everyMillis() == longest.everyMillis() && entry.keepMillis() < keepMillis));
+                && before.stream().noneMatch(entry -> entry.keepMillis() == longest.keepMillis())
+                && (predecessors.isEmpty()
+                        ? after.size() >= before.size()
+                        : predecessors.stream().allMatch(entry -> entry.keepMillis() >= keepMillis));
         long reducedMillis = after.stream()
                 .filter(changed -> before.stream()
                         .anyMatch(entry -> entry.keepMillis() == keepMillis

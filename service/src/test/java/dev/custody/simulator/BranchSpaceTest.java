@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.custody.group.rpc.GroupReply;
 import dev.custody.group.rpc.GroupRequest;
+import dev.custody.mirror.MirrorMessage;
 import dev.custody.mirror.MirrorMessage.DeltaChunk;
 import dev.custody.model.Blocks;
 import dev.custody.model.CommandResult;
@@ -324,6 +325,32 @@ final class BranchSpaceTest {
 
         assertThat(north.awaitDetail(GROUP_NAME).backups())
                 .anyMatch(backup -> backup.id().equals(smallId));
+    }
+
+    @Test
+    void countsNoAdoptedDataInLaterResync() {
+        mirrorBranch();
+        pair.link.setDropFilter(message -> switch (message) {
+            case MirrorMessage.CustodyQuery query ->
+                query.report().record().custody().isStandby();
+            case MirrorMessage.CustodyAnswer answer ->
+                answer.report().record().custody().isStandby();
+            default -> message instanceof DeltaChunk;
+        });
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+        north.forceTakeover(GROUP_NAME);
+        pair.scheduler.runFor(Duration.ofSeconds(10));
+        pair.runJob(south, JobAction.TAKEOVER);
+        for (int passCount = 0; passCount < 12; passCount++) {
+            pair.writeBytes(south, BRANCH_BYTES / 16);
+            completeJob(south, JobAction.CREATE_BACKUP, JobTarget.describeRecoveryPoint(null, true));
+        }
+        setFreeBytes(BRANCH_BYTES / 2);
+
+        completeJob(north, JobAction.RESYNC, JobTarget.NONE);
+
+        pair.link.setDropFilter(_ -> false);
+        pair.awaitMirrored(south, GROUP_NAME);
     }
 
     @Test

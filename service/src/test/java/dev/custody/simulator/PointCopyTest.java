@@ -56,6 +56,32 @@ class PointCopyTest {
     }
 
     @Test
+    void copiesASmallPointWhileANewerOneDoesNotFit() {
+        int diskBytes = 2 << 20;
+        var large = new PointFixture(Duration.ofHours(10), diskBytes);
+        large.pair.cutLink();
+        Point smallPoint = large.writePoint();
+        Point largePoint = large.writePoint(large.north, large.disk, diskBytes);
+        assertThat(large.disk.tryWriteZeroes(0, diskBytes)).isNull();
+        large.writePoint();
+        long reserveBytes =
+                large.pair.findPrimary(large.south).getProcess().store().getReservedBytes();
+        List<SimulatedNode> nodes = large.south.region().listNodes();
+        nodes.forEach(node -> node.getVolume().setMaxFreeBytes(3 * reserveBytes + diskBytes * 3 / 4));
+        large.pair.link.healPartitions();
+
+        large.pair.scheduler.runFor(Duration.ofMinutes(3));
+
+        assertThat(large.listIds(large.south)).contains(smallPoint.id()).doesNotContain(largePoint.id());
+        assertThat(large.north.awaitStatus(GROUP_NAME).recoveryPoints().uncopiedCount())
+                .isEqualTo(1);
+        nodes.forEach(node -> node.getVolume().setMaxFreeBytes(10 * reserveBytes));
+        large.pair.awaitStatus(large.north, status -> status.recoveryPoints().uncopiedCount() == 0);
+        large.checkContent(large.south, smallPoint);
+        large.checkContent(large.south, largePoint);
+    }
+
+    @Test
     void sendsTheBackupOfARemovedDiskBeforeItsErasure() {
         fixture.applySchedules();
         fixture.disk.writeDenseRange(0, DISK_BYTES);

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -95,14 +96,15 @@ class PointRetentionTest {
         checkRemainingDays(daily, 7);
     }
 
-    @Test
-    void keepsADailyPointWhenOneApplyRemovesItsEntryAndShortensAnother() {
+    @ParameterizedTest
+    @CsvSource({"10000, 30000", "20000, 120000"})
+    void keepsADailyPointWhenOneApplyRemovesItsEntryAndChangesAnother(long everyMillis, long keepMillis) {
         fixture.applySchedules(SHORT, new PointSchedule(DAY_MILLIS, 30 * DAY_MILLIS));
         Point daily = fixture.writePoint();
         fixture.skipTime(Duration.ofDays(1));
         fixture.writePoint();
 
-        fixture.applySchedules(new PointSchedule(SHORT.everyMillis(), SHORT.keepMillis() / 2));
+        fixture.applySchedules(new PointSchedule(everyMillis, keepMillis));
 
         checkRemainingDays(daily, 30);
     }

@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Queues the copies of the recovery points that the mirror has passed over, one at a time and only while the group is protected.
- * The newest goes first, and each is sent against its successor. Blocks that were written only once then never cross again.
+ * The newest goes first, unless the peer has refused it, and each is sent against its successor. Blocks that were written only once then never cross again.
  */
 record PointCopies(PrimaryContext context, GroupMirror mirror) {
     void queueNextCopy() {
         GroupState state = context.getProposed();
-        StoredBackup point = state.getPoints().findNewestUncopied();
+        StoredBackup point =
+                state.getPoints().findNextUncopied(mirror.getCopyQueue().listDeferredIds());
         if (point != null && state.getCopies().listOutgoing().isEmpty() && isMirrorCurrent()) {
             context.propose(
                     new GroupCommand.QueuePointCopy(point.label().id(), context.generateId(), findSuccessorId(point)));

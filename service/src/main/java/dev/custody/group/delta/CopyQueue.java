@@ -31,15 +31,19 @@ import dev.custody.mirror.SnapshotChain.Retained;
 import dev.custody.mirror.link.Precedence;
 import dev.custody.model.Backup;
 import dev.custody.model.CommandResult;
+import dev.custody.model.FeatureLevels;
 import dev.custody.model.LostRange;
 import dev.custody.model.Outcome;
 import dev.custody.model.RefusalReason;
 import dev.custody.storage.CorruptDataException;
 import dev.custody.storage.Layers;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -63,6 +67,9 @@ public final class CopyQueue {
     /** A smaller copy then overtakes a partly staged automatic one, whose staged data the peer discards. */
     private static final long STAGED_SHORTAGE_TIMEOUT_MILLIS = 60_000;
 
+    /** A point's copy that is refused for this long yields to the other points. */
+    private static final long POINT_DEFERRAL_MILLIS = 60_000;
+
     private record Shortage(UUID copyId, long startMillis) {}
 
     private final PrimaryContext context;
@@ -79,6 +86,9 @@ public final class CopyQueue {
     /** Counted only after a refusal, because that reads indexes. An estimate includes overwritten blocks. */
     private final Map<UUID, Long> countedBytesByCopyId = new HashMap<>();
 
+    /** The copies whose entry there is only an estimate, because their count runs in the background. */
+    private final Set<UUID> countingCopyIds = new HashSet<>();
+
     /** A seal's copy waits for the job's other stand-downs. An offer is never withdrawn, which would discard its progress. */
     private boolean isOfferDeferred;
 
@@ -86,6 +96,9 @@ public final class CopyQueue {
     private @Nullable Shortage shortage;
 
     private long stagedAddress;
+
+    /** The points whose copies have yielded to other points, in the order of their latest refusal. */
+    private final List<String> deferredIds = new ArrayList<>();
 
     public CopyQueue(PrimaryContext context, PeerChannel channel, TransferScheduler transfers, BranchBudget budget) {
         this.context = context;
@@ -222,6 +235,10 @@ public final class CopyQueue {
                     null,
                     "backup %s was deleted before its copy was complete".formatted(backupId));
         }
+    }
+
+    public List<String> listDeferredIds() {
+        return Collections.unmodifiableList(deferredIds);
     }
 
     /** Call it before a seal is proposed. */
@@ -410,7 +427,9 @@ public final class CopyQueue {
             }
             isAutomaticCopyRefused = true;
             slot.closeTransfer();
-            if (state == CopyProgress.State.NO_SPACE && progress.stagedAddress() == 0) {
+            if (progress.stagedAddress() == 0 && mayDeferPoint(copy, nowMillis)) {
+                deferPoint(copy.backupId());
+            } else if (state == CopyProgress.State.NO_SPACE && progress.stagedAddress() == 0) {
                 selectSmallestCopy(_ -> true);
             } else if (state == CopyProgress.State.NO_SPACE
                     && measureShortageMillis(copy, nowMillis) >= STAGED_SHORTAGE_TIMEOUT_MILLIS) {
@@ -427,6 +446,22 @@ public final class CopyQueue {
         }
     }
 
+    /** Only one point is queued at a time, so a refused one would block all the others. */
+    private boolean mayDeferPoint(BackupCopies.Outgoing copy, long nowMillis) {
+        return getBackup(copy).label().cause().isRecoveryPoint()
+                && measureShortageMillis(copy, nowMillis) >= POINT_DEFERRAL_MILLIS
+                && context.getRegions().featureLevel() >= FeatureLevels.SECOND
+                && context.getProposed().getPoints().findNextUncopied(deferredIds) != null;
+    }
+
+    private void deferPoint(String backupId) {
+        deferredIds.removeIf(deferredId ->
+                deferredId.equals(backupId) || context.getProposed().findBackup(deferredId) == null);
+        deferredIds.add(backupId);
+        isAutomaticCopyRefused = false;
+        context.propose(new GroupCommand.DeferPointCopy(backupId));
+    }
+
     /** Counts the data of one automatic copy per call, and selects the smallest once all are counted. */
     private void selectSmallestCopy(Predicate<BackupCopies.Outgoing> isCandidate) {
         List<BackupCopies.Outgoing> copies = context.getCommitted().getCopies().listOutgoing().stream()
@@ -435,13 +470,17 @@ public final class CopyQueue {
         countedBytesByCopyId
                 .keySet()
                 .retainAll(copies.stream().map(BackupCopies.Outgoing::copyId).collect(Collectors.toSet()));
+        countingCopyIds.retainAll(countedBytesByCopyId.keySet());
         String smallestBackupId = null;
         long minBytes = Long.MAX_VALUE;
         for (BackupCopies.Outgoing copy : copies) {
             Long countedBytes = countedBytesByCopyId.get(copy.copyId());
             if (countedBytes == null) {
-                countedBytesByCopyId.put(copy.copyId(), countDataBytes(copy.baseLayerId(), getBackup(copy)));
+                recordCount(copy);
                 return;
+            }
+            if (countingCopyIds.remove(copy.copyId())) {
+                countedBytes = recordCount(copy);
             }
             if (countedBytes < minBytes) {
                 minBytes = countedBytes;
@@ -449,6 +488,16 @@ public final class CopyQueue {
             }
         }
         overtakingBackupId = smallestBackupId;
+    }
+
+    private long recordCount(BackupCopies.Outgoing copy) {
+        StoredBackup backup = getBackup(copy);
+        long dataBytes = countDataBytes(copy.baseLayerId(), backup);
+        countedBytesByCopyId.put(copy.copyId(), dataBytes);
+        if (context.getChangeSizes().isCounting(copy.baseLayerId(), backup.layerId(), backup.layout())) {
+            countingCopyIds.add(copy.copyId());
+        }
+        return dataBytes;
     }
 
     private long countDataBytes(long baseLayerId, StoredBackup backup) {

@@ -86,8 +86,7 @@ public final class DeltaSender {
         this.damage = new SourceDamage(context);
         this.adoption = new PointAdoption(context, channel);
         this.ageMillis = ageMillis;
-        this.deltaCounter = new ChangeCounter(
-                context, () -> context.getCommitted().getChain().getOldest().layerId());
+        this.deltaCounter = new ChangeCounter(context, this::getMirroredLayerId);
         this.fullCopyCounter = new ChangeCounter(context, () -> Layers.EMPTY);
     }
 
@@ -149,22 +148,26 @@ public final class DeltaSender {
         return writtenBytes + state.getUncopiedBytes();
     }
 
-    /** Counts the data since {@code forkSnapshotId}, unless that is null. {@code callback} receives a report's correction. */
+    /** Counts the data that a resync from {@code forkSnapshotId} must send, unless that is null. {@code callback} receives a report's correction. */
     public void countData(@Nullable UUID forkSnapshotId, Consumer<UnaryOperator<PeerReport>> callback) {
         if (forkSnapshotId == null) {
             callback.accept(UnaryOperator.identity());
             return;
         }
         boolean isFullCopy = forkSnapshotId.equals(Snapshot.INITIAL.id());
-        (isFullCopy ? fullCopyCounter : deltaCounter)
-                .countChanges(
-                        COUNT_TIMEOUT,
-                        size -> callback.accept(report -> size == null
-                                ? report
-                                : report.withCountedBytes(
-                                        isFullCopy,
-                                        size.dataBytes()
-                                                + context.getCommitted().getUncopiedBytes())));
+        (isFullCopy ? fullCopyCounter : deltaCounter).countChanges(COUNT_TIMEOUT, size -> {
+            long countedLayerId = getMirroredLayerId();
+            // The peer can discard its branch before the report is built, and the count then lacks that data.
+            callback.accept(report -> size == null || (!isFullCopy && getMirroredLayerId() < countedLayerId)
+                    ? report
+                    : report.withCountedBytes(
+                            isFullCopy,
+                            size.dataBytes() + context.getCommitted().getUncopiedBytes()));
+        });
+    }
+
+    private long getMirroredLayerId() {
+        return context.getCommitted().getMirroredSnapshot().layerId();
     }
 
     /**

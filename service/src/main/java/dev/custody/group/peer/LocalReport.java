@@ -22,7 +22,6 @@ import dev.custody.model.Protection;
 import dev.custody.model.RecoveryTimeline;
 import dev.custody.storage.Layers;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -92,9 +91,7 @@ record LocalReport(PrimaryContext context, GroupMirror mirror, ServerControl ser
         DeltaReceiver receiver = mirror.getReceiver();
         SnapshotChain destination = state.findDeltaDestination();
         Staging staging = destination == null ? null : destination.getStaging();
-        Retained branchBase = state.getCustody().isSplit() ? state.findDeltaBase() : null;
-        Retained mirrored =
-                Objects.requireNonNullElse(branchBase, state.getChain().getOldest());
+        Retained mirrored = state.getMirroredSnapshot();
         return new PeerReport(
                 context.buildPeerRecord(),
                 mirror.computeProtection(),

@@ -73,6 +73,12 @@ public final class ChangeSizes {
         return count.isPending ? bounds : count.size;
     }
 
+    /** Returns whether {@link #countChanges} has returned bounds that a background count is about to replace. */
+    public boolean isCounting(long baseLayerId, long layerId, @Nullable Layout layout) {
+        Count count = counts.get(new Key(baseLayerId, layerId, layout));
+        return count != null && count.isPending;
+    }
+
     /** Repeats {@code build}, which has no side effect, until it has had all its counts or {@link #TIMEOUT} has passed. */
     public <T> void buildWithCounts(Supplier<T> build, Consumer<T> onResult) {
         var request = new Request<>(build, onResult);

@@ -152,6 +152,7 @@ public record AuditedChange(
                     GroupCommand.StageCopyChunk _,
                     GroupCommand.DiscardIncomingCopy _,
                     GroupCommand.EndAutomaticCopy _,
+                    GroupCommand.DeferPointCopy _,
                     GroupCommand.OpenBranch _,
                     GroupCommand.StageBranchChunk _,
                     GroupCommand.DiscardBranchStaging _,

@@ -199,6 +199,10 @@ public final class BackupCopies {
             }
             case GroupCommand.EndAutomaticCopy(String backupId) ->
                 outgoingByRequestId.remove(formatAutomaticKey(backupId));
+            case GroupCommand.DeferPointCopy(String backupId) -> {
+                outgoingByRequestId.remove(formatAutomaticKey(backupId));
+                state.getBackups().awaitCopy(backupId);
+            }
             case GroupCommand.BeginIncomingCopy begin -> {
                 createLayer(logIndex, begin.baseLayerId(), state.getChain(), editor);
                 beginIncoming(logIndex, begin);

@@ -285,6 +285,10 @@ public final class BackupTable {
         return backups.values();
     }
 
+    void awaitCopy(String backupId) {
+        backups.computeIfPresent(backupId, (_, backup) -> backup.withAwaitedCopy(true));
+    }
+
     /** The peer ignores the hold record of a backup that it lacks, so that is sent again. */
     void endAwaitedCopy(String backupId) {
         StoredBackup backup = backups.get(backupId);

@@ -428,6 +428,10 @@ public sealed interface GroupCommand {
     @Stored("EndAutomaticCopy")
     record EndAutomaticCopy(@Stored("backupId") String backupId) implements CopyCommand {}
 
+    /** Undoes a {@link QueuePointCopy}, so that another point can go first. It needs feature level 2. */
+    @Stored("DeferPointCopy")
+    record DeferPointCopy(@Stored("backupId") String backupId) implements CopyCommand {}
+
     /**
      * Replaces any other incoming copy.
      *

@@ -327,6 +327,11 @@ public final class GroupState {
         return new SharedHistory(custody, chain, ruledOutForkId).findDeltaBase();
     }
 
+    /** Returns the snapshot from which a resync's size is counted: the peer's branch during a split, and otherwise the oldest. */
+    public Retained getMirroredSnapshot() {
+        return Objects.requireNonNullElse(custody.isSplit() ? findDeltaBase() : null, chain.getOldest());
+    }
+
     public ResyncState getResync() {
         return resync;
     }

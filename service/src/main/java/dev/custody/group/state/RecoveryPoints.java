@@ -144,11 +144,13 @@ public record RecoveryPoints(BackupTable backups, SnapshotChain chain) {
                 && chain.listSnapshots().stream().skip(1).anyMatch(snapshot -> snapshot.layerId() == point.layerId());
     }
 
-    /** Returns the newest point that only a copy can bring to the peer. */
-    public @Nullable StoredBackup findNewestUncopied() {
+    /** Returns the newest point that only a copy can bring to the peer. {@code deferredIds} come after all others, in their order. */
+    public @Nullable StoredBackup findNextUncopied(List<String> deferredIds) {
         return streamPoints()
                 .filter(point -> point.awaitsCopy() && !awaitsDelta(point))
-                .max(LOG_ORDER)
+                .min(Comparator.<StoredBackup>comparingInt(
+                                point -> deferredIds.indexOf(point.label().id()))
+                        .thenComparing(LOG_ORDER.reversed()))
                 .orElse(null);
     }
 
