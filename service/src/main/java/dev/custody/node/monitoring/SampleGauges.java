@@ -16,6 +16,8 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -25,6 +27,7 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
 
     /** Each group is reported by its primary alone, so sum these over a region. */
     void registerGroupGauges() {
+        Map<String, Long> blockedBytesByGroup = new ConcurrentHashMap<>();
         for (String state : List.of("active", "standby", "released", "drill", "deleted")) {
             registerGauge(
                     "groups",
@@ -104,7 +107,7 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
         registerGauge(
                 "resync.remaining.bytes",
                 "Data that those groups have yet to send",
-                sample -> sample.sumOverGroups(SampleGauges::computeResyncRemainingBytes));
+                sample -> sample.sumOverGroups(group -> computeResyncRemainingBytes(group, blockedBytesByGroup)));
         registerGauge(
                 "peer.branch.remaining.bytes",
                 "Data of split groups that the peer region lacks",
@@ -186,14 +189,17 @@ record SampleGauges(MeterRegistry registry, Supplier<NodeSample> currentSample) 
         return peer != null && peer.isResyncing() && (isSender || !peer.reachable());
     }
 
-    /** A blocked resync has no delta, and all its changes bound what remains. */
-    private static double computeResyncRemainingBytes(Status group) {
-        if (group.state() == CustodyState.STANDBY || !hasUnfinishedResync(group)) {
-            return 0;
+    /**
+     * A blocked resync has no delta, and all its changes bound what remains. That estimate falls when overwritten blocks are merged,
+     * which is no progress, so {@code blockedBytesByGroup} keeps its maximum.
+     */
+    private static double computeResyncRemainingBytes(Status group, Map<String, Long> blockedBytesByGroup) {
+        boolean isSending = group.state() != CustodyState.STANDBY && hasUnfinishedResync(group);
+        if (isSending && group.remainingBytes() == 0 && group.protection() != Protection.RESYNCING) {
+            return blockedBytesByGroup.merge(group.name(), group.divergedDataBytes(), Math::max);
         }
-        return group.remainingBytes() > 0 || group.protection() == Protection.RESYNCING
-                ? group.remainingBytes()
-                : group.divergedDataBytes();
+        blockedBytesByGroup.remove(group.name());
+        return isSending ? group.remainingBytes() : 0;
     }
 
     /** Unmirrored writes of unknown age count as older than the RPO. */

@@ -12,10 +12,14 @@ import dev.custody.model.PeerBranchStatus;
 import dev.custody.model.Protection;
 import dev.custody.model.RequestRates;
 import dev.custody.model.WriteRestriction;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +68,24 @@ final class SampleGaugesTest {
         assertThat(readGauge("custody.resync.remaining.bytes", status)).isEqualTo(expectedBytes);
     }
 
+    /** The alert takes any decrease for progress, and the estimate falls when overwritten blocks are merged. */
+    @Test
+    void remainingBytesDoNotFallWhileAResyncIsBlocked() {
+        var status = new AtomicReference<Status>();
+        Gauge gauge = registerGauge("custody.resync.remaining.bytes", status::get);
+        var peer = new PeerStatus(
+                false, CustodyState.STANDBY, 1, new UUID(0, 0), Protection.RESYNCING, false, false, null, true);
+        BiFunction<Protection, Long, Double> readBytes = (protection, divergedBytes) -> {
+            status.set(createStatus(protection, null, null, CustodyState.ACTIVE, new UUID(0, 1), peer, divergedBytes));
+            return gauge.value();
+        };
+
+        assertThat(readBytes.apply(Protection.PEER_UNREACHABLE, 8192L)).isEqualTo(8192);
+        assertThat(readBytes.apply(Protection.PEER_UNREACHABLE, 4096L)).isEqualTo(8192);
+        assertThat(readBytes.apply(Protection.RESYNCING, 4096L)).isZero();
+        assertThat(readBytes.apply(Protection.PEER_UNREACHABLE, 4096L)).isEqualTo(4096);
+    }
+
     @Test
     void countsAGroupWithoutCommonSnapshotAsBreached() {
         Status status = createStatus(Protection.NO_COMMON_SNAPSHOT, null, null, CustodyState.ACTIVE, null, null);
@@ -72,11 +94,21 @@ final class SampleGaugesTest {
     }
 
     private static double readGauge(String name, Status status) {
-        var sample = new NodeSample(
-                new NodeId("north-1", 1), new EnsembleHealth(null, List.of()), List.of(), List.of(), List.of(status));
+        return registerGauge(name, () -> status).value();
+    }
+
+    private static Gauge registerGauge(String name, Supplier<Status> status) {
         var registry = new SimpleMeterRegistry();
-        new SampleGauges(registry, () -> sample).registerGroupGauges();
-        return registry.get(name).gauge().value();
+        new SampleGauges(
+                        registry,
+                        () -> new NodeSample(
+                                new NodeId("north-1", 1),
+                                new EnsembleHealth(null, List.of()),
+                                List.of(),
+                                List.of(),
+                                List.of(status.get())))
+                .registerGroupGauges();
+        return registry.get(name).gauge();
     }
 
     private static Status createStatus(
@@ -86,6 +118,17 @@ final class SampleGaugesTest {
             CustodyState state,
             UUID forkSnapshot,
             PeerStatus peer) {
+        return createStatus(protection, ageSeconds, branchAgeSeconds, state, forkSnapshot, peer, 4096);
+    }
+
+    private static Status createStatus(
+            Protection protection,
+            Double ageSeconds,
+            Double branchAgeSeconds,
+            CustodyState state,
+            UUID forkSnapshot,
+            PeerStatus peer,
+            long divergedBytes) {
         return new Status(
                 "orders",
                 List.of(),
@@ -102,8 +145,8 @@ final class SampleGaugesTest {
                 ageSeconds,
                 WriteRestriction.NONE,
                 null,
-                4096,
-                4096,
+                divergedBytes,
+                divergedBytes,
                 forkSnapshot,
                 peer,
                 0,
