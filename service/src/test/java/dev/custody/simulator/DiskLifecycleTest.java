@@ -34,8 +34,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Removes the last disk of a group, and creates disks from its backup. */
 final class DiskLifecycleTest {
@@ -165,18 +165,58 @@ final class DiskLifecycleTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a new group's disks are writable above their backups, so it takes no snapshot",
-            withExceptions = AssertionError.class)
     void newGroupKeepsTheRpoOfItsEmptyDiskDuringTheCopyOfAnother() {
-        disk.writeDenseRange(0, DISK_BYTES / 2);
-        var source = new DiskSource(removeDisk(), REMOVED_NAME);
-        blockCopies(true);
-        north.region().placeGroup("new");
-        applySpec(north, createSpec("new", KEPT_NAME, "x"), Map.of("x", source));
+        ModelDisk empty = createGroupWithBlockedCopy("new");
         pair.scheduler.runFor(Duration.ofSeconds(70));
 
         assertThat(north.awaitStatus("new").rpoSuspension()).isNull();
+        assertThat(north.awaitStatus("new").protection()).isEqualTo(Protection.SEEDING);
+        south.forceTakeover("new");
+        new ModelDisk(south, new ExportName("new", KEPT_NAME, null, null), empty.copyContent()).checkAll();
+        assertThat(south.awaitDetail("new").spec()).isEqualTo(createSpec("new", KEPT_NAME));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"new, false", "new, true", GROUP_NAME + ", false"})
+    void newGroupWithAnEmptyDiskCompletesItsCopy(String groupName, boolean isCut) {
+        if (isCut) {
+            pair.cutLink();
+        }
+        ModelDisk empty = createGroupWithBlockedCopy(groupName);
+
+        blockCopies(false);
+        pair.scheduler.runFor(Duration.ofSeconds(30));
+        var copy = new ModelDisk(north, new ExportName(groupName, "x", null, null), disk.copyContent());
+        copy.writeRandomRanges(5);
+        pair.link.healPartitions();
+        pair.awaitMirrored(north, groupName);
+
+        south.forceTakeover(groupName);
+        new ModelDisk(south, new ExportName(groupName, KEPT_NAME, null, null), empty.copyContent()).checkAll();
+        new ModelDisk(south, new ExportName(groupName, "x", null, null), copy.copyContent()).checkAll();
+    }
+
+    /** Returns the group's empty disk, after some writes. A group of that name is deleted first. */
+    private ModelDisk createGroupWithBlockedCopy(String groupName) {
+        disk.writeDenseRange(0, DISK_BYTES / 2);
+        String backupId = BackupFixture.completeJob(north, JobAction.CREATE_BACKUP, JobTarget.NONE)
+                .backupId();
+        if (groupName.equals(GROUP_NAME)) {
+            disk.close();
+            pair.runJob(north, JobAction.DELETE_GROUP);
+            pair.scheduler.runFor(Duration.ofSeconds(10));
+        } else {
+            north.region().placeGroup(groupName);
+        }
+        blockCopies(true);
+        Map<String, DiskSource> sources = Map.of("x", new DiskSource(backupId, REMOVED_NAME));
+        assertThat(applySpec(north, createSpec(groupName, KEPT_NAME, "x"), sources)
+                        .result()
+                        .outcome())
+                .isEqualTo(Outcome.DONE);
+        var empty = new ModelDisk(north, new ExportName(groupName, KEPT_NAME, null, null), new byte[DISK_BYTES]);
+        empty.writeRandomRanges(5);
+        return empty;
     }
 
     @Test
@@ -324,8 +364,7 @@ final class DiskLifecycleTest {
         north.region().placeGroup(groupName);
         blockCopies(true);
 
-        GroupReply.Command reply =
-                applySpec(north, createSpec(groupName, KEPT_NAME, "x", "y"), Map.of("x", source, "y", source));
+        GroupReply.Command reply = applySpec(north, createSpec(groupName, "x", "y"), Map.of("x", source, "y", source));
 
         assertThat(reply.effects())
                 .map(SpecEffect::kind)

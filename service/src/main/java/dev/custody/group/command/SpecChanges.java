@@ -234,10 +234,15 @@ public final class SpecChanges {
                                 "{group} is not mirrored while all its disks are copied, so rpo_policy strict would hold its writes. Next: add the disk under rpo_policy enforce");
     }
 
-    /** Returns whether the change of an existing group leaves a disk whose RPO must be held while the new ones are copied. */
+    /** Returns whether the group has a disk whose RPO must be held while the new ones are copied. */
     private boolean keepsMirroring(GroupRequest.ApplySpec request) {
         Map<String, DiskSource> sources = listNewSources(request);
         return !request.spec().listDisks().stream().map(DiskSpec::name).allMatch(sources::containsKey);
+    }
+
+    /** Below the second feature level, {@link #checkSpec} lets only a new group have such a disk. */
+    private boolean copiesReadOnly(GroupRequest.ApplySpec request) {
+        return keepsMirroring(request) && context.getRegions().featureLevel() >= FeatureLevels.SECOND;
     }
 
     /** The API checks the hosts in the spec. A server that has moved keeps its host while those are unchanged. */
@@ -272,7 +277,7 @@ public final class SpecChanges {
         boolean isNew = new ChangeRules(context).checkCreation() == null;
         List<SpecEffect> effects =
                 new ArrayList<>(isNew ? List.of() : new SpecEffects(context, servers).listEffects(request.spec()));
-        retentions.forEach(retention -> effects.add(retention.toEffect(!isNew && keepsMirroring(request))));
+        retentions.forEach(retention -> effects.add(retention.toEffect(copiesReadOnly(request))));
         CommandResult result;
         if (isNew) {
             result = createGroup(request, retentions);
@@ -301,7 +306,7 @@ public final class SpecChanges {
                     timeMillis,
                     true,
                     AuditedChange.describeApply(request, null, timeMillis, describeSources(retentions)),
-                    createOrigins(Layout.create(request.spec()), retentions, false)));
+                    createOrigins(Layout.create(request.spec()), retentions, copiesReadOnly(request))));
         }
         return CommandResults.createDone("created", firstEpoch);
     }

@@ -717,6 +717,7 @@ public final class GroupState {
                 custody = beginTransition(editor)
                         .applyCreation(
                                 Layout.create(create.spec()), create.epoch(), create.takeoverId(), create.timeMillis());
+                clone.markIncompleteDisks(chain, create.timeMillis());
             }
             case GroupCommand.CreateClone(
                     RequestTable.Entry request,
