@@ -23,6 +23,11 @@ final class CopyGuard {
     /** The term that this boot found on its disk, until a placement has accounted for it. */
     private long unverifiedTerm;
 
+    /** Whether this boot's first placement was older than the one that the copy had stored, and no comparison has followed. */
+    private boolean isPlacementRolledBack;
+
+    private boolean hasHeardPrimary;
+
     /** The gaps up to this term say nothing about the entries that its primary has sent, which can lie in a merged one. */
     private long followedTerm;
 
@@ -30,12 +35,20 @@ final class CopyGuard {
         this.context = context;
         this.replica = replica;
         unverifiedTerm = replica.getCopy().getTerm();
+        Lineage lineage = replica.getCopy().findLineage();
+        isPlacementRolledBack = lineage != null
+                && lineage.placementVersion() > replica.getPlacement().version();
     }
 
     /** Call it with each placement, before the copy's term is raised. A pending comparison may still adopt the copy. */
     void verifyTerm() {
         Placement placement = replica.getPlacement();
         LocalCopy copy = replica.getCopy();
+        long lastTerm = copy.getLastPosition().term();
+        isPlacementRolledBack &= !isRegistered()
+                && !placement.recovery().awaitsAllNodes()
+                && !placement.inSync().contains(context.localNode())
+                && placement.recovery().gaps().stream().noneMatch(gap -> gap.resumedTerm() > lastTerm);
         if (unverifiedTerm == 0
                 || placement.recovery().awaitsAllNodes()
                 || (unverifiedTerm > placement.term()
@@ -56,12 +69,17 @@ final class CopyGuard {
     void saveLineage() {
         Placement placement = replica.getPlacement();
         LocalCopy copy = replica.getCopy();
-        var lineage = new Lineage(placement.groupName(), placement.recovery().gaps());
+        var lineage = new Lineage(placement.groupName(), placement.recovery().gaps(), placement.version());
         if (!lineage.equals(copy.findLineage())
                 && context.catalog().getFeatureLevel() >= FeatureLevels.SECOND
                 && !placement.recovery().hasGapAt(copy.getLastPosition())) {
             copy.setLineage(lineage);
         }
+    }
+
+    /** A primary's message can precede its node's first heartbeat. */
+    void recordPrimaryMessage() {
+        hasHeardPrimary = true;
     }
 
     void recordFollowedTerm(long term) {
@@ -121,12 +139,22 @@ final class CopyGuard {
         // An ordinary comparison passes over a damaged member's longer log if two intact members lack its tail.
         return unknownTerm > 0
                 || copy.isKept()
+                || mayFollowOutdatedMember(placement)
                 || recovery.gaps().stream()
                         .filter(gap -> gap.resumedTerm() > followedTerm)
                         .filter(gap -> gap.containsPosition(lastPosition))
                         .anyMatch(gap -> gap.followsRecovery()
                                 || !copy.isDamaged()
                                 || recovery.hasGapAt(copy.getAppliedPosition()));
+    }
+
+    /** A running member of a placement from old media leads without a comparison, although it may have left the in-sync set. */
+    private boolean mayFollowOutdatedMember(Placement placement) {
+        return isPlacementRolledBack
+                && (hasHeardPrimary
+                        || placement.inSync().stream()
+                                .anyMatch(member ->
+                                        member.equals(context.detector().findLiveBoot(member.name()))));
     }
 
     private String getNodeName() {

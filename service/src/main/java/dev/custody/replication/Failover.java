@@ -49,8 +49,16 @@ final class Failover {
             replica.proposePlacement(
                     isPrimaryRunning(placement)
                             ? Placements.replaceInSync(Placements.handOver(placement, context.localNode()), inSync)
-                            : Placements.replaceTerm(placement, placement.term() + 1, context.localNode(), inSync));
+                            : Placements.replaceTerm(
+                                    placement, chooseTerm(placement, liveMembers), context.localNode(), inSync));
         }
+    }
+
+    /** If the others have restarted, the placement may be from old media, and they may have entries of its next terms. */
+    private long chooseTerm(Placement placement, List<NodeId> liveMembers) {
+        return liveMembers.size() == 1 && placement.inSync().stream().anyMatch(context.detector()::isReplaced)
+                ? Placements.chooseResumedTerm(placement, placement.term(), context.localNode())
+                : placement.term() + 1;
     }
 
     /** Only a crash interrupts the operator's commands. They continue if the primary is merely slow to receive. */

@@ -281,7 +281,8 @@ public final class GroupRecovery {
             Placement proposal = Placements.replaceInSync(
                     hasRunningMember ? placement : placement.withRecovery(recovery.withPhase(Phase.GROUP_RECOVERED)),
                     survivors);
-            return new Plan.Accepted(proposal, false, message.formatted(placement.groupName(), intactMembers));
+            return new Plan.Accepted(
+                    proposal, false, message.formatted(placement.groupName(), intactMembers) + describeKeptCopies());
         }
         CopyReport newest = findNewestCopy(copies);
         String newestName = newest.node().name();
@@ -295,7 +296,16 @@ public final class GroupRecovery {
                 proposal,
                 false,
                 (message + ", or it had moved to %s in a change that the region recovery lost")
-                        .formatted(placement.groupName(), appendName(intactMembers, newestName), lostNodes));
+                                .formatted(placement.groupName(), appendName(intactMembers, newestName), lostNodes)
+                        + describeKeptCopies());
+    }
+
+    private String describeKeptCopies() {
+        List<String> nodeNames = listKeptLostNodes();
+        return nodeNames.isEmpty()
+                ? ""
+                : ". The kept copies on %s remain; a second `group recover` with --accept-data-loss gives them up"
+                        .formatted(nodeNames);
     }
 
     private Plan planDataLoss(List<CopyReport> copies, List<String> intactMembers, String remainingCopies) {

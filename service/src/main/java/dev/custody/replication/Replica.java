@@ -200,6 +200,7 @@ final class Replica {
 
     void receiveFromPrimary(NodeId sender, PrimaryMessage message) {
         raiseTerm(message.term());
+        guard.recordPrimaryMessage();
         if (message.term() < copy.getTerm() || hasWonComparisonAfter(message.term()) || !mayFollow(message.term())) {
             return;
         }

@@ -208,6 +208,50 @@ class RecoveryTest extends GroupFixture {
         assertThat(List.of("n4", "n5")).allMatch(name -> region.getNode(name).storesGroup(groupId));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void keepsNewerCopiesWhenCatalogFromOldMediaListsMemberThatStillRuns(boolean changesTerm, boolean startsLate) {
+        List<Placement> catalogBackup = region.getCatalog().listPlacements();
+        region.getCatalog().setConnected("n3", false);
+        region.isolateNode("n3");
+        runForSeconds(5);
+        if (changesTerm) {
+            region.forceFailover(groupId, getPlacement().inSync());
+        }
+        region.commitWrites(groupId, 4);
+        runForSeconds(1);
+        cutPower("n1", "n2");
+        region.getCatalog().restorePlacements(catalogBackup);
+        region.getCatalog().setConnected("n3", true);
+        region.getFabric().healPartitions();
+
+        startNodes("n1");
+        runForSeconds(startsLate ? 20 : 0);
+        startNodes("n2");
+        runForSeconds(30);
+
+        assertThat(getPlacement().recovery().keptTerms()).containsKey("n1");
+        recoverGroup(Set.of("n2", "n3"), true);
+        assertGroupConvergesWith(7);
+    }
+
+    @Test
+    void removalOfLostMemberSaysThatKeptCopyRemains() {
+        resumeFromTwoRolledBackDisks();
+        history.discardFrom(3);
+        startNodes("n3");
+        region.getCatalog().setReplicas(groupId, List.of("n1", "n2", "n4"));
+        region.waitUntil("n4 is in sync", () -> listInSyncNames().contains("n4"));
+        cutPower("n1", "n2", "n4");
+        startNodes("n1", "n2");
+
+        assertThat(recoverGroup(Set.of("n3", "n4"), true).message()).contains("The kept copies on [n3] remain");
+
+        region.waitUntil(
+                "a primary serves", () -> !region.listPrimaries(groupId).isEmpty());
+        assertThat(recoverGroup(Set.of("n3", "n4"), true).message()).contains("on [n3] are given up");
+    }
+
     @Test
     void keepsReturningCopyUntilOperatorGivesItUp() {
         resumeFromTwoRolledBackDisks();
