@@ -41,7 +41,7 @@ public final class WitnessTls {
             var certificate = (X509Certificate) socket.getSession().getPeerCertificates()[0];
             certificate.checkValidity();
             PeerRule.requireNodeOf(() -> region).checkGrants(CertificateGrants.readGrants(certificate));
-        } catch (CertificateException refusal) {
+        } catch (CertificateException | IllegalArgumentException refusal) {
             throw new IOException(refusal.getMessage(), refusal);
         }
     }

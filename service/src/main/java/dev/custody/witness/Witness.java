@@ -53,7 +53,7 @@ public final class Witness {
     private final Map<String, Contact> contacts = new HashMap<>();
     private WitnessRecord record;
 
-    /** {@code bootId} is random and not 0. {@code saveRecord} returns once the record is durable. */
+    /** {@code bootId} is random and not 0. {@code saveRecord} returns once the record is durable, or its write has failed. */
     public Witness(List<String> regions, long bootId, WitnessRecord savedRecord, Consumer<WitnessRecord> saveRecord) {
         this.regions = Set.copyOf(regions);
         this.bootId = bootId;

@@ -1,6 +1,7 @@
 package dev.custody.witness.process;
 
 import dev.custody.config.Directories;
+import dev.custody.config.InvalidFileException;
 import dev.custody.config.TextFiles;
 import dev.custody.runtime.ConnectionLimit;
 import dev.custody.security.FileReloader;
@@ -65,7 +66,7 @@ public final class WitnessServer implements Closeable {
                 listener.getLocalSocketAddress());
     }
 
-    /** Runs the witness until the process ends. A failed disk or a defect halts it. */
+    /** Runs the witness until the process ends. A defect halts it. */
     public static void run(Path configurationFile) throws IOException {
         var reloader = new FileReloader();
         try (var server = new WitnessServer(WitnessConfiguration.load(configurationFile), reloader)) {
@@ -136,16 +137,21 @@ public final class WitnessServer implements Closeable {
             try {
                 return WitnessFrames.CBOR.decode(
                         TextFiles.readBytes(recordFile, MAX_RECORD_BYTES), WitnessRecord.class);
-            } catch (UncheckedIOException failure) {
-                LOG.warn("ignoring the damaged record in {}", recordFile, failure);
+            } catch (UncheckedIOException | InvalidFileException failure) {
+                LOG.warn("ignoring the damaged or unreadable record in {}", recordFile, failure);
             }
         }
         return WitnessRecord.createEmpty(0);
     }
 
+    /** A failed write leaves an old disk, which every start allows for. After a halt, nothing is granted until both regions answer. */
     private void saveRecord(WitnessRecord record) {
-        TextFiles.replaceFile(recordFile, WitnessFrames.CBOR.encode(record));
-        LOG.info("stored {}", record);
+        try {
+            TextFiles.replaceFile(recordFile, WitnessFrames.CBOR.encode(record));
+            LOG.info("stored {}", record);
+        } catch (UncheckedIOException failure) {
+            LOG.error("continuing with {}, which only the regions store", record, failure);
+        }
     }
 
     private static void reloadRepeatedly(FileReloader reloader) {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,6 +73,31 @@ final class WitnessServerTest {
         assertThat(sendRequest(null, "north", 9)).isCompletedExceptionally();
         assertThat(sendRequest("north", "north", 5).join().record().settingsVersion())
                 .isEqualTo(5);
+    }
+
+    @Test
+    void servesWithARecordThatItCanNeitherReadNorReplace() throws IOException {
+        Files.createDirectories(directory.resolve("data/record.cbor/child"));
+        startServer();
+
+        assertThat(sendRequest("north", "north", 5).join().refusal()).isNull();
+        assertThat(sendRequest("north", "north", 4).join().refusal()).contains("the witness has 5");
+    }
+
+    @Test
+    void closesTheConnectionOfARequestWithAnInvalidRegionName() throws IOException {
+        startServer();
+        List<Throwable> uncaughtFailures = new CopyOnWriteArrayList<>();
+        Thread.UncaughtExceptionHandler previousHandler = Thread.getDefaultUncaughtExceptionHandler();
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> uncaughtFailures.add(failure));
+        try {
+            assertThat(sendRequest("north", "not a name", 9)).isCompletedExceptionally();
+            assertThat(sendRequest("north", "north", 5).join().refusal()).isNull();
+        } finally {
+            Thread.setDefaultUncaughtExceptionHandler(previousHandler);
+        }
+
+        assertThat(uncaughtFailures).isEmpty();
     }
 
     @Test
