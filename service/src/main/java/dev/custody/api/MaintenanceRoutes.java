@@ -221,8 +221,8 @@ final class MaintenanceRoutes {
             throw ApiException.createInvalidRequest(
                     "region=%s, but this node belongs to region %s".formatted(request.region(), region.getName()));
         }
-        Maintenance.RegionRecoveryResult result =
-                maintenance.recoverRegion(request.lostMembers(), statedNodes, request.confirmedRisk(), dryRun);
+        Maintenance.RegionRecoveryResult result = maintenance.recoverRegion(
+                call.getRequestId(), request.lostMembers(), statedNodes, request.confirmedRisk(), dryRun);
         return new RegionRecoveryView(dryRun, result.lostMembers(), result.message());
     }
 

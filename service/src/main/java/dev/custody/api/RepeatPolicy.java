@@ -13,6 +13,6 @@ enum RepeatPolicy {
     RERUN_AT_PINNED_VERSION,
     /** The job store recognizes a repeat. */
     JOIN_JOB,
-    /** It runs without a ZooKeeper quorum, where no record can be read. The region refuses it while it has a quorum. */
+    /** It runs without a ZooKeeper quorum, where no record can be read. The ensemble's members recognize a repeat, and refuse it. */
     UNRECORDED
 }

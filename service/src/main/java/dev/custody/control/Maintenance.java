@@ -91,10 +91,15 @@ public interface Maintenance {
      * Lets ZooKeeper form a quorum from the members that answer. It needs no quorum, but this node must be a member.
      * With a quorum, it only confirms a list of nodes that the groups still wait for.
      *
+     * @param requestId it is refused if this request has ordered an earlier recovery
      * @param statedNodes nodes of the region, which the recovered configuration may lack
      * @param lostMembers those of a dry run's result; it is refused if any other member has stopped answering since
      * @param confirmedRisk unless null, the message of that result; it is refused if the present one differs
      */
     RegionRecoveryResult recoverRegion(
-            List<String> lostMembers, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun);
+            String requestId,
+            List<String> lostMembers,
+            List<String> statedNodes,
+            @Nullable String confirmedRisk,
+            boolean dryRun);
 }

@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import static dev.custody.control.Znodes.CBOR;
 
+import dev.custody.control.ensemble.RecoveryIds;
 import dev.custody.model.RecoveryState.Phase;
 import dev.custody.model.Stored;
 import java.time.Duration;
@@ -29,7 +30,7 @@ final class RecoveryNodeList {
             @Stored("confirmed") boolean confirmed,
             @Stored("statedNodes") List<String> statedNodes) {}
 
-    private record Order(List<String> statedNodes, long expiryNanos) {}
+    private record Order(String requestId, List<String> statedNodes, long expiryNanos) {}
 
     private final CuratorFramework curator;
     private final RegionCaches caches;
@@ -56,8 +57,8 @@ final class RecoveryNodeList {
         return generation == 0 || (entry != null && entry.confirmed());
     }
 
-    void recordOrder(List<String> statedNodes) {
-        pendingOrder.set(new Order(statedNodes, System.nanoTime() + ORDER_TIMEOUT.toNanos()));
+    void recordOrder(String requestId, List<String> statedNodes) {
+        pendingOrder.set(new Order(requestId, statedNodes, System.nanoTime() + ORDER_TIMEOUT.toNanos()));
     }
 
     /** Belongs to the transaction that creates the generation's recovery ID. */
@@ -75,13 +76,23 @@ final class RecoveryNodeList {
             StoreClient.tryWrite(() ->
                     curator.create().forPath(formatPath(generation), CBOR.encode(new Entry(true, List.of()))));
             if (order != null && System.nanoTime() - order.expiryNanos() < 0) {
-                confirmNodes(generation, order.statedNodes());
+                confirmNodes(generation, order.requestId(), order.statedNodes());
             }
         }
         pendingOrder.compareAndSet(order, null);
     }
 
-    void confirmNodes(long generation, Collection<String> statedNodes) {
+    /** Returns whether the request has confirmed the nodes of another generation than {@code generation}. */
+    boolean hasConfirmedOtherGeneration(long generation, String requestId) {
+        String path = formatRequestPath(requestId);
+        return StoreClient.callStore(() -> curator.checkExists().forPath(path) != null
+                && CBOR.decode(curator.getData().forPath(path), Long.class) != generation);
+    }
+
+    void confirmNodes(long generation, String requestId, Collection<String> statedNodes) {
+        StoreClient.tryWrite(() -> curator.create()
+                .creatingParentsIfNeeded()
+                .forPath(formatRequestPath(requestId), CBOR.encode(generation)));
         String path = formatPath(generation);
         boolean isStored = false;
         while (!isStored) {
@@ -116,6 +127,10 @@ final class RecoveryNodeList {
 
     private @Nullable Entry findEntry(long generation) {
         return caches.recoveryNodes().getValues().get(Long.toString(generation));
+    }
+
+    private static String formatRequestPath(String requestId) {
+        return RecoveryIds.REQUESTS_PATH + "/" + RecoveryIds.digestRequestId(requestId);
     }
 
     private static String formatPath(long generation) {

@@ -326,9 +326,13 @@ record ZooKeeperMaintenance(
 
     @Override
     public RegionRecoveryResult recoverRegion(
-            List<String> lostMembers, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun) {
+            String requestId,
+            List<String> lostMembers,
+            List<String> statedNodes,
+            @Nullable String confirmedRisk,
+            boolean dryRun) {
         if (fence.findConfirmedGeneration() != null && awaitsNodeList()) {
-            return confirmNodeList(statedNodes, confirmedRisk, dryRun);
+            return confirmNodeList(requestId, statedNodes, confirmedRisk, dryRun);
         }
         EmbeddedMember localMember = ensembleAccess.localMember();
         if (localMember == null) {
@@ -338,7 +342,7 @@ record ZooKeeperMaintenance(
                             + ensembleAccess.ensemble().listNames(),
                     null);
         }
-        RecoveryPlan plan = ensembleAccess.planRecovery(statedNodes);
+        RecoveryPlan plan = ensembleAccess.planRecovery(statedNodes, requestId);
         if (!plan.feasible()) {
             throw createRefusal(plan.message());
         }
@@ -350,7 +354,7 @@ record ZooKeeperMaintenance(
                 throw createRefusal(GroupRecoveryOrder.describeChangedRisk(plan.message()));
             }
             LOG.warn("an operator ordered a region recovery: {}", plan.message());
-            fence.getNodeList().recordOrder(statedNodes);
+            fence.getNodeList().recordOrder(requestId, statedNodes);
             localMember.orderRecovery(plan.lostMembers());
         }
         return new RegionRecoveryResult(plan.lostMembers(), plan.message());
@@ -374,7 +378,11 @@ record ZooKeeperMaintenance(
 
     /** Completes a recovery whose order was lost with the node that took it. */
     private RegionRecoveryResult confirmNodeList(
-            List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun) {
+            String requestId, List<String> statedNodes, @Nullable String confirmedRisk, boolean dryRun) {
+        if (fence.getNodeList().hasConfirmedOtherGeneration(fence.getGeneration(), requestId)) {
+            throw createRefusal(
+                    RecoveryPlan.describeRepeat(caches.getRegionState().name(), requestId));
+        }
         String message = "region %s has been recovered, and its groups wait for the list of its nodes. %s"
                 .formatted(
                         caches.getRegionState().name(),
@@ -383,7 +391,7 @@ record ZooKeeperMaintenance(
             if (confirmedRisk != null && !confirmedRisk.equals(message)) {
                 throw createRefusal(GroupRecoveryOrder.describeChangedRisk(message));
             }
-            fence.getNodeList().confirmNodes(fence.getGeneration(), statedNodes);
+            fence.getNodeList().confirmNodes(fence.getGeneration(), requestId, statedNodes);
         }
         return new RegionRecoveryResult(List.of(), message);
     }

@@ -67,7 +67,11 @@ record CheckOnlyMaintenance(Supplier<Integer> checkChange) implements Maintenanc
 
     @Override
     public RegionRecoveryResult recoverRegion(
-            List<String> lostMembers, List<String> statedNodes, String confirmedRisk, boolean dryRun) {
+            String requestId,
+            List<String> lostMembers,
+            List<String> statedNodes,
+            String confirmedRisk,
+            boolean dryRun) {
         throw runCheck();
     }
 

@@ -28,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every route that changes something acts once for a request ID. */
 class RepeatedRequestsTest {
@@ -285,16 +284,12 @@ class RepeatedRequestsTest {
         assertThat(maintenanceOrders).hasSize(1);
     }
 
-    /** The fake region carries out every recovery, as one does that has lost its quorum again. */
+    /** {@code CatalogRollbackTest} has the members' refusal of a repeat. */
     @Test
-    @ExpectedToFail(value = "a region recovery records no request ID", withExceptions = AssertionError.class)
-    void repeatedRegionRecoveryDoesNotActAfterSecondLossOfQuorum() {
+    void passesRequestIdOfRegionRecoveryToTheEnsemble() {
         var recovery = new Request("/v1/region/recover", "{'region': 'north', 'lost_members': ['north-3']}");
-        assertThat(sendRequest(recovery, "first").statusCode()).isEqualTo(200);
 
-        sendRequest(recovery, "first");
-
-        assertThat(maintenanceOrders).containsExactly("recoverRegion");
+        assertThat(sendRequest(recovery, "first").body()).asString().contains("recovered by first");
     }
 
     private List<Object> listEffects() {
@@ -330,7 +325,7 @@ class RepeatedRequestsTest {
                     var _ = checkChange.get();
                     maintenanceOrders.add(method.getName());
                     if (method.getName().equals("recoverRegion")) {
-                        return new Maintenance.RegionRecoveryResult(List.of("north-3"), "recovered");
+                        return new Maintenance.RegionRecoveryResult(List.of("north-3"), "recovered by " + arguments[0]);
                     }
                     return method.getReturnType() == List.class
                             ? List.of()

@@ -694,16 +694,21 @@ class MaintenanceTest {
                     (_, _) -> new CompletableFuture<>());
             Maintenance.RegionRecoveryResult plan = await().atMost(TestEnsemble.TIMEOUT)
                     .ignoreExceptions()
-                    .until(() -> maintenance.recoverRegion(List.of(), List.of(), null, true), _ -> true);
+                    .until(() -> maintenance.recoverRegion("first", List.of(), List.of(), null, true), _ -> true);
 
             assertThatThrownBy(() -> maintenance.recoverRegion(
-                            plan.lostMembers(), List.of(), "region north continues from the configuration on a", false))
+                            "first",
+                            plan.lostMembers(),
+                            List.of(),
+                            "region north continues from the configuration on a",
+                            false))
                     .hasMessageContainingAll("the risk has changed", "starts anew");
 
             await().atMost(TestEnsemble.TIMEOUT)
                     .ignoreExceptions()
                     .until(
-                            () -> maintenance.recoverRegion(plan.lostMembers(), List.of(), plan.message(), false),
+                            () -> maintenance.recoverRegion(
+                                    "first", plan.lostMembers(), List.of(), plan.message(), false),
                             plan::equals);
             ensemble.awaitServing();
         }

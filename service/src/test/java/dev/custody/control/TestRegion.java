@@ -2,6 +2,7 @@ package dev.custody.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.custody.control.ensemble.Ensemble;
 import dev.custody.control.ensemble.EnsembleAccess;
 import dev.custody.control.ensemble.MemberSelector;
 import dev.custody.control.ensemble.TestEnsemble;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /** The control planes of a region's nodes, in the test's process, on a ZooKeeper ensemble of one member. */
 final class TestRegion implements Closeable {
@@ -85,10 +87,29 @@ final class TestRegion implements Closeable {
 
     private ZooKeeperRegion startNode(String regionName, String nodeName, boolean storage, int featureLevel)
             throws InterruptedException {
+        ZooKeeperRegion node =
+                startNode(ensemble.getEnsemble(), regionName, nodeName, storage, featureLevel, nodes::add);
+        node.startElection(repairDelay);
+        return node;
+    }
+
+    /** The caller closes the node, which runs no controller. */
+    ZooKeeperRegion startNodeIn(Ensemble members, String nodeName) throws InterruptedException {
+        return startNode(members, "north", nodeName, true, FeatureLevels.SUPPORTED, _ -> {});
+    }
+
+    private ZooKeeperRegion startNode(
+            Ensemble members,
+            String regionName,
+            String nodeName,
+            boolean storage,
+            int featureLevel,
+            Consumer<ZooKeeperRegion> onCreation)
+            throws InterruptedException {
         String address = "127.0.0.1:1";
         ZooKeeperRegion node = new ZooKeeperRegion(
                 regionName,
-                new MemberSelector(ensemble.getEnsemble(), nodeName),
+                new MemberSelector(members, nodeName),
                 () -> new NodeRegistration(
                         nodeName,
                         null,
@@ -104,10 +125,9 @@ final class TestRegion implements Closeable {
                         featureLevel),
                 () -> CAPACITY_BYTES,
                 failures::add);
-        nodes.add(node);
+        onCreation.accept(node);
         node.connect();
         node.join();
-        node.startElection(repairDelay);
         return node;
     }
 

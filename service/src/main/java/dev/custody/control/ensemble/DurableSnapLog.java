@@ -58,9 +58,21 @@ class DurableSnapLog extends FileTxnSnapLog {
         return snapshot;
     }
 
-    /** The first transaction of a log file can be repeated, because ZooKeeper then creates the file anew. */
+    /** ZooKeeper would only hold another election, and then append after a part of this transaction. */
     @Override
     public boolean append(Request request) throws IOException {
+        try {
+            return appendTransaction(request);
+        } catch (ClosedChannelException stopping) {
+            throw stopping;
+        } catch (IOException failure) {
+            fatalHandler.accept(new IOException("cannot append to the ZooKeeper log in " + getDataLogDir(), failure));
+            throw failure;
+        }
+    }
+
+    /** The first transaction of a log file can be repeated, because ZooKeeper then creates the file anew. */
+    private boolean appendTransaction(Request request) throws IOException {
         boolean isAppended;
         if (isLogOpen) {
             isAppended = super.append(request);

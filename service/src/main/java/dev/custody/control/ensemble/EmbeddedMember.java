@@ -256,7 +256,7 @@ public final class EmbeddedMember implements Closeable {
         GuardedPeer server = peer;
         History history = server == null ? storedHistory : server.findElectingHistory();
         if (history != null && server != null && !server.hasSynchronized() && storedHistory.truncated()) {
-            history = new History(history.epoch(), history.zxid(), history.recoveryIds(), true, history.nodeNames());
+            history = history.withState(history.epoch(), true);
         }
         Phase phase = server == null ? Phase.ELECTING : server.getPhase();
         RecoveryOrder order = recoveryOrder;

@@ -53,8 +53,8 @@ public record EnsembleAccess(Ensemble ensemble, @Nullable EmbeddedMember localMe
     }
 
     /** Asks all members for their state. {@code statedNodes} are the region's nodes according to the operator. */
-    public RecoveryPlan planRecovery(List<String> statedNodes) {
-        return RecoveryPlan.planRecovery(ensemble, RecoveryPort.fetchReports(ensemble), statedNodes);
+    public RecoveryPlan planRecovery(List<String> statedNodes, String requestId) {
+        return RecoveryPlan.planRecovery(ensemble, RecoveryPort.fetchReports(ensemble), statedNodes, requestId);
     }
 
     /** Asks all members, and returns the phases of those that answer, by name. */

@@ -251,12 +251,7 @@ final class GuardedPeer extends QuorumPeer {
                     .daemon()
                     .start(this::redialUntilInterrupted);
             try {
-                electingHistory = new History(
-                        getCurrentEpoch(),
-                        getLastLoggedZxid(),
-                        readRecoveryIds(),
-                        false,
-                        History.readNodeNames(database.getDataTree()));
+                electingHistory = History.readHistory(getCurrentEpoch(), getLastLoggedZxid(), database.getDataTree());
                 abstainAfterLeading();
                 startNanos = System.nanoTime();
                 rejoinDelay = chooseRejoinDelay(hasJoinedLastWinner, Duration.ofNanos(startNanos - endNanos));

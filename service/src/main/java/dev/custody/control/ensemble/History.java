@@ -14,6 +14,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * @param zxid the last transaction logged; 0 for a newly initialized database, and -1 without a database
  * @param recoveryIds the database's {@link RecoveryIds}, which do not affect the order
  * @param nodeNames the nodes that the database has registered; empty from releases up to 0.4.0
+ * @param recoveryRequests the {@link RecoveryIds#digestRequestId digests} of the requests that ordered its recoveries
  * @param truncated the member has lost transactions that it had synced, and so may have acknowledged
  */
 public record History(
@@ -21,7 +22,8 @@ public record History(
         @Wire(2) long zxid,
         @Wire(3) List<String> recoveryIds,
         @Wire(4) boolean truncated,
-        @Wire(5) List<String> nodeNames)
+        @Wire(5) List<String> nodeNames,
+        @Wire(6) List<String> recoveryRequests)
         implements Comparable<History> {
     public static final String NODES_PATH = "/nodes";
 
@@ -46,11 +48,25 @@ public record History(
     }
 
     public History(long epoch, long zxid, List<String> recoveryIds) {
-        this(epoch, zxid, recoveryIds, false, List.of());
+        this(epoch, zxid, recoveryIds, false, List.of(), List.of());
     }
 
-    static List<String> readNodeNames(DataTree tree) {
-        DataNode parent = tree.getNode(NODES_PATH);
+    static History readHistory(long epoch, long zxid, DataTree tree) {
+        return new History(
+                epoch,
+                zxid,
+                RecoveryIds.readIds(tree),
+                false,
+                readChildNames(tree, NODES_PATH),
+                readChildNames(tree, RecoveryIds.REQUESTS_PATH));
+    }
+
+    History withState(long newEpoch, boolean isTruncated) {
+        return new History(newEpoch, zxid, recoveryIds, isTruncated, nodeNames, recoveryRequests);
+    }
+
+    private static List<String> readChildNames(DataTree tree, String path) {
+        DataNode parent = tree.getNode(path);
         if (parent == null) {
             return List.of();
         }

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -24,8 +23,6 @@ import org.slf4j.LoggerFactory;
 /** ZooKeeper's data directory, accessed while its server is not running. */
 record MemberDirectory(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(MemberDirectory.class);
-
-    private record LoadedDatabase(long zxid, List<String> recoveryIds, List<String> nodeNames) {}
 
     FileTxnSnapLog openLog(Consumer<Throwable> fatalHandler) throws IOException {
         return new DurableSnapLog(path, fatalHandler);
@@ -45,8 +42,8 @@ record MemberDirectory(Path path) {
     @Nullable
     History tryLoadHistory() {
         try {
-            LoadedDatabase database = loadDatabase();
-            long zxid = database.zxid();
+            History loaded = loadDatabase();
+            long zxid = loaded.zxid();
             if (zxid < 0 && hasContent()) {
                 throw new IOException("its files have no usable snapshot");
             }
@@ -70,17 +67,22 @@ record MemberDirectory(Path path) {
                         Long.toHexString(zxid),
                         Long.toHexString(syncedZxid));
             }
-            return new History(epoch, zxid, database.recoveryIds(), syncedZxid > zxid, database.nodeNames());
+            return loaded.withState(epoch, syncedZxid > zxid);
         } catch (IOException | RuntimeException exception) {
             LOG.error("the ZooKeeper database in {} is damaged or unreadable, and counts as empty", path, exception);
             return null;
         }
     }
 
-    /** Makes an empty database valid, so that the member can vote. ZooKeeper consumes the marker when it loads. */
+    /**
+     * Makes an empty database valid, so that the member can vote. ZooKeeper consumes the marker when it loads. Any other database
+     * may be the only one that a recovery has, and a failed read would set it aside.
+     */
     void initializeDatabase() throws IOException {
-        Files.write(path.resolve("initialize"), new byte[0]);
-        loadHistory();
+        if (!hasContent()) {
+            Files.write(path.resolve("initialize"), new byte[0]);
+            loadHistory();
+        }
     }
 
     /** Call it before ZooKeeper writes {@code currentEpoch}, when the database already holds that epoch's initial history. */
@@ -110,7 +112,8 @@ record MemberDirectory(Path path) {
                         !file.toString().endsWith("Epoch") && !file.endsWith(ChecksummedValue.SYNCED_ZXID_FILENAME));
     }
 
-    private LoadedDatabase loadDatabase() throws IOException {
+    /** The result has no epoch yet. */
+    private History loadDatabase() throws IOException {
         // A replay commits nothing.
         FileTxnSnapLog log = new DurableSnapLog(path, _ -> {}) {
             @Override
@@ -121,10 +124,7 @@ record MemberDirectory(Path path) {
         };
         ZKDatabase database = new ZKDatabase(log);
         try {
-            return new LoadedDatabase(
-                    database.loadDataBase(),
-                    RecoveryIds.readIds(database.getDataTree()),
-                    History.readNodeNames(database.getDataTree()));
+            return History.readHistory(-1, database.loadDataBase(), database.getDataTree());
         } finally {
             database.close();
         }

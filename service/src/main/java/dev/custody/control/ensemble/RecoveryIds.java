@@ -13,7 +13,14 @@ import org.apache.zookeeper.server.DataTree;
  * same generation again, so only these tell the two histories apart.
  */
 public final class RecoveryIds {
+    /** Has a child for each request that has ordered a recovery. Members report them, because a repeat arrives without a quorum. */
+    public static final String REQUESTS_PATH = "/recovery-requests";
+
     private RecoveryIds() {}
+
+    public static String digestRequestId(String requestId) {
+        return UUID.nameUUIDFromBytes(requestId.getBytes(UTF_8)).toString();
+    }
 
     public static String formatPath(long generation) {
         return "/recovery-" + generation;

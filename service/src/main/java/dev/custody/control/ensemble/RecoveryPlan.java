@@ -15,7 +15,8 @@ import java.util.TreeSet;
  * @param message what could be lost or, unless the plan is {@code feasible}, why not and what to do
  */
 public record RecoveryPlan(boolean feasible, List<String> lostMembers, String message) {
-    static RecoveryPlan planRecovery(Ensemble ensemble, List<MemberReport> reports, List<String> statedNodes) {
+    static RecoveryPlan planRecovery(
+            Ensemble ensemble, List<MemberReport> reports, List<String> statedNodes, String requestId) {
         List<String> reachableNames = reports.stream().map(MemberReport::name).toList();
         List<String> lostMembers = ensemble.listNames().stream()
                 .filter(name -> !reachableNames.contains(name))
@@ -25,6 +26,11 @@ public record RecoveryPlan(boolean feasible, List<String> lostMembers, String me
                     false,
                     lostMembers,
                     "region %s has a ZooKeeper quorum, and needs no recovery".formatted(ensemble.region()));
+        }
+        String requestDigest = RecoveryIds.digestRequestId(requestId);
+        if (reports.stream()
+                .anyMatch(report -> getHistory(report).recoveryRequests().contains(requestDigest))) {
+            return new RecoveryPlan(false, lostMembers, describeRepeat(ensemble.region(), requestId));
         }
         String conflict = Admission.describeConflict(reports, History.RECOVERY_ORDER);
         if (conflict != null) {
@@ -42,6 +48,11 @@ public record RecoveryPlan(boolean feasible, List<String> lostMembers, String me
                                     lostMembers));
         }
         return new RecoveryPlan(true, lostMembers, describeRisk(ensemble, reports, statedNodes));
+    }
+
+    public static String describeRepeat(String region, String requestId) {
+        return "request %s has already recovered region %s; another recovery needs a new request ID"
+                .formatted(requestId, region);
     }
 
     /** States the list of nodes that the operator confirms as complete. */

@@ -147,7 +147,8 @@ class AdmissionTest {
 
         if (expectsWait) {
             assertThat(admission.findWaitReason()).contains("may have lost its log", "custody region recover");
-            assertThat(RecoveryPlan.planRecovery(ensemble, reports, List.of()).message())
+            assertThat(RecoveryPlan.planRecovery(ensemble, reports, List.of(), "")
+                            .message())
                     .contains("from the configuration on a");
         } else {
             assertThat(admission).isEqualTo(new Admission.Elect(reports.get(1).history()));
@@ -162,8 +163,8 @@ class AdmissionTest {
                 Stream.of("a", "b", "c")
                         .map(name -> new ZooKeeperMember(name, "127.0.0.1", 1, 2, 3, 4))
                         .toList());
-        List<History> histories =
-                List.of(new History(1, 9), new History(1, 4, List.of(), isTruncated, List.of()), History.NONE);
+        List<History> histories = List.of(
+                new History(1, 9), new History(1, 4, List.of(), isTruncated, List.of(), List.of()), History.NONE);
         List<MemberReport> reports = IntStream.range(0, 3)
                 .mapToObj(index -> new MemberReport(
                         ensemble,
@@ -207,7 +208,7 @@ class AdmissionTest {
                         PROTOCOL_VERSION,
                         List.of()));
 
-        assertThat(RecoveryPlan.planRecovery(ensemble, reports, List.of()).message())
+        assertThat(RecoveryPlan.planRecovery(ensemble, reports, List.of(), "").message())
                 .contains("from the configuration on a");
         assertThat(Admission.decideAdmission(ensemble, reports).findWaitReason())
                 .startsWith("waiting for members [c]");

@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +34,18 @@ class DurableSnapLogTest {
 
         assertThat(snapshot).isNotEmpty();
         assertThat(isInterrupted).isTrue();
+    }
+
+    @Test
+    void reportsFailedAppendAsFatal(@TempDir Path directory) throws IOException {
+        List<Throwable> failures = new ArrayList<>();
+        var log = new DurableSnapLog(directory, failures::add);
+        Files.delete(log.getDataLogDir().toPath());
+        var header = new TxnHeader(1, 1, 1, 1, ZooDefs.OpCode.closeSession);
+
+        assertThatIOException().isThrownBy(() -> log.append(new Request(1, 1, header.getType(), header, null, 1)));
+
+        assertThat(failures).singleElement().asString().contains("cannot append to the ZooKeeper log");
     }
 
     @Test

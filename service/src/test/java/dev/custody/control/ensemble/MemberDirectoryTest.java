@@ -63,6 +63,16 @@ class MemberDirectoryTest {
         assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0002L));
     }
 
+    @Test
+    void initializationKeepsDatabaseThatIsBrieflyUnreadable() throws IOException {
+        Path unreadableFile = Files.createDirectory(path.resolve("version-2/currentEpoch"));
+
+        directory.initializeDatabase();
+
+        Files.deleteIfExists(unreadableFile);
+        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0002L));
+    }
+
     @ParameterizedTest
     @CsvSource({"100000001, 100000002", "100000003, 100000004"})
     void setsDatabaseAsideIfOlderLogEndsEarly(String fileZxid, String zeroedZxid) throws IOException {
@@ -103,7 +113,8 @@ class MemberDirectoryTest {
     void reportsLossOfSyncedTransactionsAtEndOfLog() throws IOException {
         zeroRecords("200000001", "200000002");
 
-        assertThat(directory.loadHistory()).isEqualTo(new History(2, 0x2_0000_0001L, List.of(), true, List.of()));
+        assertThat(directory.loadHistory())
+                .isEqualTo(new History(2, 0x2_0000_0001L, List.of(), true, List.of(), List.of()));
     }
 
     @Test
